@@ -13,3 +13,5 @@ its release's name, and the node agent zeroes it before another release recovers
 **Cost.** One message in each handoff. When a different current release recovers from a crash, packets wait during that recovery.
 
 **Test.** `tests/upgrade/test_released_recovery.py`, with a crash in a switch to 0.1.0 and one in a switch from it. Both fail without the node agent's call.
+
+**Since 0.3.0** there is no lease: see [the packet path](../design/kernel-packet-path.md#without-the-lease).

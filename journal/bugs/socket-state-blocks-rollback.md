@@ -1,4 +1,4 @@
-# Socket state that an older hypervisor cannot restore stops a rollback's drain (partly open)
+# Socket state that an older hypervisor cannot restore stops a rollback's drain (closed)
 
 **Found by** a model-run test of the data path (datapath/05): a loopback connection with one closed end paused a rollback to 0.2.0 with `step_failed` and `KeyError: 'loopback_queue'`.
 
@@ -11,6 +11,8 @@ An older source omits the closed end, so the upgrade's own migration reset such 
 
 **Tests.** `test_half_closed_loopback_connection_moves_to_a_released_hypervisor` and `test_sockets_move_to_a_released_hypervisor_and_back`.
 
-**Still open.** No fix is possible for a newer option: the released destination sets only those of its own table, and the source has no other access to that socket. Dropping it would change the guest silently.
+**Closed** in 0.3.0, whose only predecessor is 0.2.1. That version restores all of this state, so the conversion and the refusal are deleted.
+
+**What had remained.** No fix was possible for a newer option: the released destination sets only those of its own table, and the source has no other access to that socket. Dropping it would change the guest silently.
 After `shutdown`, both ends have descriptors, and the released code restores them in that order, so a repeated FIN can precede its receiver and get a RST. The same holds for unsent data. A RST or an unread datagram
 on loopback would have to pass the TUN. A model-run test showed these three (fixes-7/02). Test: `test_new_option_moves_to_a_released_hypervisor`.

@@ -103,3 +103,13 @@ Process guests on a virtual machine with 8 cores, with no overlay and no filter.
 | 64 B datagrams from one sender | 112,000–136,000 a second: 82–89% | 80% |
 | 314 handoffs under 100,000 datagrams a second | None of 18 million lost; pause p99 3.7–6.7 ms | 0; 10 ms |
 | Round trip to a flooded guest's neighbour | At most 7.6 ms | 20 ms |
+
+## Without the lease
+
+The lease only served 0.1.0, and it stopped every packet 4 s after a hypervisor's death. 0.3.0 runs only beside 0.2.1, which knows the gates.
+
+- New programs read no clock, which saves a helper call for each packet. Those that 0.2.1 attached stay, so `start` writes the largest time
+  into their word. A new layout version would have been cleaner, but each guest's packets would pause in that handoff and in its rollback.
+- One case still needs the kernel to stop: a successor that cannot open the map, as without permission for eBPF. It holds packets by not reading.
+  In a handoff the predecessor closes every gate. After a crash the successor does, through the map's descriptor in the store, which `mmap` accepts
+  without `bpf(2)`. So the node agent no longer knows anything about the packet path.

@@ -72,6 +72,20 @@ async def is_forwarded_by_kernel(host, address):
     raise AssertionError(f"port {CLOSED_PORT} is open")
 
 
+async def check_forwarding_without_hypervisor(host, address, duration_s):
+    """Kill the hypervisor, delay its replacement, and ping the guest meanwhile."""
+    pid = await host.get_hypervisor_pid()
+    host.process.send_signal(signal.SIGSTOP)
+    try:
+        os.kill(pid, signal.SIGKILL)
+        pinger = Pinger([address], 0.05)
+        await asyncio.sleep(duration_s)
+        assert await pinger.finish() == 0
+    finally:
+        host.process.send_signal(signal.SIGCONT)
+    await host.wait_for_new_hypervisor(pid)
+
+
 async def collect_replies_across_crash(host, address, request):
     """Send the datagram `request`, which must kill the hypervisor, and return every reply."""
     pid, replies = await host.get_hypervisor_pid(), []

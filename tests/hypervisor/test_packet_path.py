@@ -1,4 +1,4 @@
-"""The kernel's forwarding, its gates and its lease, and the spool."""
+"""The kernel's forwarding, its gates, and the spool."""
 
 import asyncio
 import collections
@@ -22,8 +22,14 @@ from hitless_cloud.services.hypervisor.packet_memory import PacketSlot
 from hitless_cloud.services.hypervisor.packet_spool import SLOT_COUNT, PacketSpool
 from hitless_cloud.services.hypervisor.poller import Poller
 from hitless_cloud.services.hypervisor.relay import QUEUE_LENGTH, PacketPath
+from tests.hypervisor.faults import inject_signal
 from tests.hypervisor.host import HOST_ADDRESS, build_spec
-from tests.hypervisor.load import SO_RCVBUFFORCE, is_forwarded_by_kernel, run_checked_load
+from tests.hypervisor.load import (
+    SO_RCVBUFFORCE,
+    check_forwarding_without_hypervisor,
+    is_forwarded_by_kernel,
+    run_checked_load,
+)
 from tests.migration.cluster import create_namespace
 from tests.support.waiting import wait_until
 
@@ -136,15 +142,11 @@ async def test_only_tcp_is_diverted_on_request(link):
     assert {packet[9] for packet in packets} == {socket.IPPROTO_TCP}
 
 
-async def test_packets_are_queued_once_the_lease_has_expired(link, monkeypatch):
-    monkeypatch.setattr(kernel_path, "LEASE_S", 0.01)
-    link.kernel.stop(keep_forwarding=True)
-    assert link.exchange_datagram(b"1") == [b"1"]
-    link.kernel.start()
-    link.kernel.stop(keep_forwarding=True)
-    await asyncio.sleep(0.05)
-    assert link.exchange_datagram(b"2") == []
-    assert await wait_until(link.receive_datagrams) == [b"2"]
+async def test_closed_gates_queue_packets_until_their_paths_read_them(link):
+    link.kernel.close_gates()
+    assert link.exchange_datagram(b"1") == []
+    assert await wait_until(link.receive_datagrams) == [b"1"]
+    assert link.exchange_datagram(b"2") == [b"2"]
 
 
 async def test_gate_opens_again_after_its_queue_has_overflowed(link):
@@ -194,6 +196,10 @@ async def test_kernel_forwards_after_a_handoff_and_a_crash(host, specs):
         assert await is_forwarded_by_kernel(host, specs[0].address)
 
 
+async def test_packets_flow_without_any_hypervisor(host, specs):
+    await check_forwarding_without_hypervisor(host, specs[0].address, 5)
+
+
 async def test_hypervisor_without_ebpf_relays(host, specs):
     host.replace_program(2, NO_BPF_PROGRAM)
     async with run_checked_load(host, specs[:2]):
@@ -202,6 +208,16 @@ async def test_hypervisor_without_ebpf_relays(host, specs):
         await host.start_guest(build_spec(9))
         assert (await host.switch_release(1)).state == "succeeded"
         await wait_until(lambda: is_forwarded_by_kernel(host, build_spec(9).address))
+
+
+async def test_recovery_without_ebpf_closes_the_gates(host, specs):
+    host.replace_program(2, NO_BPF_PROGRAM)
+    inject_signal(host, 3, "local_runtime.LocalRuntime.export_state", "SIGKILL").touch()
+    for release in (2, 3):
+        assert (await host.switch_release(release)).state == "succeeded"
+    await wait_until(lambda: is_forwarded_by_kernel(host, specs[0].address))
+    assert (await host.switch_release(2)).state == "succeeded"
+    assert not await is_forwarded_by_kernel(host, specs[0].address)
 
 
 def test_reopened_spool_has_the_same_packets(tmp_path):

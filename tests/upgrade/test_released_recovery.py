@@ -4,7 +4,7 @@ import pytest
 
 from tests.hypervisor.faults import inject_signal
 from tests.hypervisor.host import build_spec, run_host
-from tests.hypervisor.load import is_forwarded_by_kernel
+from tests.hypervisor.load import check_forwarding_without_hypervisor, is_forwarded_by_kernel
 from tests.support.waiting import wait_until
 from tests.upgrade.test_released_hypervisor import use_released_bundle
 
@@ -32,3 +32,13 @@ async def test_kernel_forwards_once_the_released_hypervisor_has_recovered(functi
         await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
         assert (await host.switch_release(3)).state == "succeeded"
         await wait_until(lambda: is_forwarded_by_kernel(host, spec.address))
+
+
+async def test_packets_of_a_released_hypervisors_guest_flow_without_any_hypervisor():
+    """That guest keeps its programs, which stop 4 s after the last renewal by hitless 0.2.1."""
+    async with run_host() as host:
+        use_released_bundle(host)
+        assert (await host.switch_release(2)).state == "succeeded"
+        await host.start_guest(spec := build_spec(0))
+        assert (await host.switch_release(3)).state == "succeeded"
+        await check_forwarding_without_hypervisor(host, spec.address, 5)

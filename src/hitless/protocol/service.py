@@ -18,12 +18,6 @@ import socket
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
-# The entry for kernel state that acts for one release even after its process has died. Its metadata
-# is that release's name, and its descriptor can be mapped. The node agent zeroes the first
-# LEASE_BYTES before another release recovers, since that one may not know of the state.
-LEASE_KEY = "hitless.lease"
-LEASE_BYTES = 8
-
 
 class StoredEntry(NamedTuple):
     metadata: bytes

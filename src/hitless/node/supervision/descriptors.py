@@ -1,16 +1,12 @@
 """The descriptors that a component's next process needs."""
 
 import asyncio
-import logging
-import mmap
 import select
 import signal
 from collections.abc import Callable
 
-from hitless.protocol.service import LEASE_BYTES, LEASE_KEY, StoredEntry
+from hitless.protocol.service import StoredEntry
 from hitless.rpc.channel import close_descriptors
-
-_log = logging.getLogger(__name__)
 
 
 def _is_running_process(descriptor: int) -> bool:
@@ -50,16 +46,6 @@ class DescriptorStore:
             for key, entry in self.entries.items()
             if entry.descriptors and _is_running_process(entry.descriptors[0])
         ]
-
-    def end_foreign_lease(self, release: str) -> None:
-        """Call before a process of `release` recovers from this store."""
-        entry = self.entries.get(LEASE_KEY)
-        if entry is not None and entry.metadata != release.encode():
-            try:
-                with mmap.mmap(entry.descriptors[0], LEASE_BYTES) as memory:
-                    memoryview(memory).cast("Q")[0] = 0
-            except (OSError, ValueError, IndexError) as error:
-                _log.warning("cannot end the lease of release %r: %r", entry.metadata, error)
 
     def drop_unconfirmed(self) -> None:
         """Call once the serving process has had time to store all its entries again."""

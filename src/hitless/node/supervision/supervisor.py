@@ -341,7 +341,6 @@ class ProcessSupervisor:
         component = process.record.component
         try:
             if process.is_supervised:
-                self.descriptors.end_foreign_lease(process.record.release)
                 self.descriptors.unconfirmed_keys.clear()  # The process now owns those entries.
                 for key, entry in self.descriptors.entries.items():
                     process.send_entry(key, entry.metadata, entry.descriptors)

@@ -292,7 +292,7 @@ class SystemdSupervisor:
                 unit = await self._query_properties("ActiveState,InvocationID,KillMode")
                 if (unit["ActiveState"], unit["InvocationID"]) == ("deactivating", invocation_id):
                     whom = "main" if unit["KillMode"] in ("process", "none") else "all"
-                    await self._run_systemctl(release, "kill", "-sKILL", f"--kill-who={whom}")
+                    await self._run_systemctl(release, "kill", "-sKILL", f"--kill-whom={whom}")
 
         watchdog = asyncio.create_task(kill_when_late(self._invocation_id))
         try:

@@ -57,7 +57,7 @@ def remove_stale_groups(parent: ControlGroup) -> None:
 
 
 def ensure_guest_group(parent: ControlGroup, pid: int, nice: int) -> None:
-    """Give a group to a guest that started without one, as under hitless 0.1.0. Blocks."""
+    """Give a group to a guest that started without one. Blocks."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
         with open(f"/proc/{pid}/cgroup") as file:
             is_grouped = f"/{_NAME_PREFIX}{pid}\n" in file.read()

@@ -9,7 +9,7 @@ none overtakes another. No operation is a system call, so a pause waits for no k
 import enum
 
 GATE_BYTES = 64
-GATE_COUNT = 4096  # The first holds only the lease.
+GATE_COUNT = 4096  # The first is unused: an attachment without a gate has the index 0.
 _CLOSED = 2**64 - 1  # As the released count.
 
 

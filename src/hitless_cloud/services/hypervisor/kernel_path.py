@@ -1,10 +1,8 @@
 """Connects the guests' interfaces in the kernel, and owns the map of their gates.
 
-The programs stay attached when a hypervisor exits, and the next one finds their map by its ID. The
-descriptors and formats of a handoff are therefore those of hitless 0.1.0, which relays every packet
-and holds them by not reading. For its sake the programs forward only under a lease: a handoff to
-such a hypervisor ends it, and so does the node agent before another release recovers from a crash.
-Otherwise it expires (journal/design/kernel-packet-path.md).
+The programs stay attached and keep forwarding when a hypervisor exits, and the next one finds their
+map by its ID. One that cannot use that map holds packets by not reading them, so every gate closes
+before it serves (journal/design/kernel-packet-path.md).
 """
 
 import asyncio
@@ -15,13 +13,12 @@ import logging
 import mmap
 import os
 import socket
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
 from hitless.linux.files import write_file
-from hitless.protocol.service import LEASE_BYTES, LEASE_KEY, ServiceContext
+from hitless.protocol.service import DescriptorStore, StoredEntry
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.linux import bpf, links
 from hitless_cloud.linux.bpf_assembler import assemble_program
@@ -36,8 +33,8 @@ from hitless_cloud.services.hypervisor.priority import start_real_time_executor
 T = TypeVar("T")
 
 UNASSIGNED_SLOT = -1  # Its gates are always closed.
-LEASE_S = 4.0  # Covers the replacement of a hypervisor that died.
-_RENEWAL_INTERVAL_S = 1.0
+_MAP_KEY = "packet-gates"  # In the descriptor store, with `KernelPath.feature` as its metadata.
+_NO_EXPIRY = b"\xff" * 8  # The programs of hitless 0.2.1 forward until the time in the first word.
 _GUEST_LINK = "link0"
 _SPARE_LINKS = "vpspare0", "vpspare1"  # A pair for each host that stays down.
 _LOOPBACK_INDEX = 1
@@ -72,6 +69,11 @@ def _add_hooks(connection: Netlink, spare_index: int, *indexes: int) -> None:
         )
 
 
+def _close_gates(memory: memoryview) -> None:
+    for offset in range(GATE_BYTES, len(memory), GATE_BYTES):
+        Gate(memory[offset : offset + GATE_BYTES], 0).close()
+
+
 class KernelPath:
     """Changes nothing that packets use before `start`."""
 
@@ -80,37 +82,35 @@ class KernelPath:
         self._map_path = Path(runtime_directory, _MAP_FILE_NAME)
         self._map: int | None = None
         self._programs: dict[programs.ProgramBuilder, int] = {}
-        self._renewal: asyncio.TimerHandle | None = None
         self._executor = start_real_time_executor()
         try:
             self._map = self._open_map()
         except OSError as error:
             _log.warning("eBPF is unavailable, so this process relays every packet: %s", error)
         self._memory = memoryview(mmap.mmap(-1 if self._map is None else self._map, _MAP_BYTES))
-        self._lease = self._memory[:LEASE_BYTES].cast("Q")
 
     def start(self) -> None:
         """Call whenever this process starts to serve."""
-        if self._renewal is None:
-            for gate in self.get_gates(UNASSIGNED_SLOT, "0.0.0.0"):
-                gate.close()
-            self._renew_lease()
-            self._executor.submit(write_file, self._map_path, self.feature, sync=False)
+        for gate in self.get_gates(UNASSIGNED_SLOT, "0.0.0.0"):
+            gate.close()
+        self._memory[: len(_NO_EXPIRY)] = _NO_EXPIRY
+        self._executor.submit(write_file, self._map_path, self.feature, sync=False)
 
-    def store_lease(self, service: ServiceContext) -> None:
-        """Call before `start`, so that the node agent can end the lease after a crash."""
+    def store_map(self, store: DescriptorStore) -> None:
+        """Call before `start`, for the `close_foreign_gates` of a recovery."""
         if self._map is not None:
-            service.descriptors.store(LEASE_KEY, service.release.encode(), [self._map])
+            store.store(_MAP_KEY, self.feature, [self._map])
 
-    def stop(self, *, keep_forwarding: bool) -> None:
-        if self._renewal is not None:
-            self._renewal.cancel()
-            self._renewal = None
-            if not keep_forwarding:
-                self._lease[0] = 0
+    def close_gates(self) -> None:
+        """Call before a successor without this map serves. A released path reopens its gate."""
+        _close_gates(self._memory)
+
+    def close_foreign_gates(self, stored: Mapping[str, StoredEntry]) -> None:
+        """Close the gates of a dead predecessor, if it had another map."""
+        if (entry := stored.get(_MAP_KEY)) is not None and entry.metadata != self.feature:
+            _close_gates(memoryview(mmap.mmap(entry.descriptors[0], _MAP_BYTES)))
 
     def close(self) -> None:
-        self.stop(keep_forwarding=True)
         self._executor.submit(self._close_descriptors)
         self._executor.shutdown(wait=False)
 
@@ -223,11 +223,6 @@ class KernelPath:
             descriptor = bpf.create_map(_MAP_BYTES)
         self.feature = b"%s%d" % (prefix, bpf.read_map_id(descriptor))
         return descriptor
-
-    def _renew_lease(self) -> None:
-        self._lease[0] = time.monotonic_ns() + int(LEASE_S * 1e9)
-        loop = asyncio.get_running_loop()
-        self._renewal = loop.call_later(_RENEWAL_INTERVAL_S, self._renew_lease)
 
     def _close_descriptors(self) -> None:
         if self._map is not None:

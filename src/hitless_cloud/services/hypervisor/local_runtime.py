@@ -107,6 +107,7 @@ class LocalRuntime:
 
     async def recover(self, stored: Mapping[str, StoredEntry]) -> None:
         self._adopted = True
+        self._table.kernel_path.close_foreign_gates(stored)
         memory = stored.get(PACKET_MEMORY_KEY)
         self._table.adopt_packet_memory(memory.descriptors[0] if memory else create_packet_memory())
         self._table.store_packet_memory()
@@ -130,12 +131,9 @@ class LocalRuntime:
         descriptors += [descriptor for guest in guests for descriptor in guest.get_descriptors()]
         await transfer.send_record(channel, self._codec.encode(inventory, version), descriptors)
         features, _ = await transfer.receive_record(channel)
-        kernel_path = self._table.kernel_path
-        kernel_path.stop(keep_forwarding=kernel_path.feature in features.split())
         self._table.poller.stop()
-        if RECEIVE_BUFFERS_FEATURE not in features.split():
-            for guest in guests:
-                guest.receive_buffers.restore()
+        if self._table.kernel_path.feature not in features.split():
+            self._table.kernel_path.close_gates()
         limit_snapshot_size(guest.volume for guest in guests)
         clients = [guest.volume.client for guest in guests]
         snapshot = VolumeSnapshot(tuple(client.export_state() for client in clients))
@@ -169,7 +167,7 @@ class LocalRuntime:
                 guest.close_stale_gates()
             buffers_by_pid = {guest.pid: guest.receive_buffers for guest in table.guests.values()}
             adopt_enlarged_buffers(table.context.service.runtime_directory, buffers_by_pid)
-        table.kernel_path.store_lease(table.context.service)
+        table.kernel_path.store_map(table.context.service.descriptors)
         table.kernel_path.start()
         table.poller.start()
         table.removal_allowed.set()

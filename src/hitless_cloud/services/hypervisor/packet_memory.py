@@ -45,7 +45,7 @@ class PacketSlot:
 
     def has_unwritten_packet(self, write_count: int) -> bool:
         """`write_count` is the destination's."""
-        has_packet = self.state[0] >> 32 > 1  # In hitless 0.1.0, 1 is the count's carry.
+        has_packet = self.state[0] > WRITE_COUNT_MASK
         return has_packet and self.write_count[0] == write_count & WRITE_COUNT_MASK
 
 

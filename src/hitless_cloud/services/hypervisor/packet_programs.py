@@ -36,10 +36,10 @@ QUEUED_MARK = 1  # Of the frames from a TAP that the hypervisor's packet socket 
 ProgramBuilder = Callable[[int], list[Statement]]  # Receives the descriptor of the gates' map.
 
 R0, R1, R2, R3 = Register.R0, Register.R1, Register.R2, Register.R3
-_PACKET, _GATE, _LEASE, _STACK = Register.R6, Register.R7, Register.R8, Register.R10
+_PACKET, _GATE, _MAP, _STACK = Register.R6, Register.R7, Register.R8, Register.R10
 # Offsets in __sk_buff.
 _MARK, _PROTOCOL, _IFINDEX, _TC_INDEX, _TC_CLASSID, _GSO_SEGS = 8, 16, 40, 44, 72, 164
-_STORE_BYTES, _REDIRECT, _LOAD_BYTES, _CHANGE_HEAD, _GET_COARSE_TIME = 9, 23, 26, 43, 160
+_STORE_BYTES, _REDIRECT, _LOAD_BYTES, _CHANGE_HEAD = 9, 23, 26, 43
 _TC_ACT_OK, _TC_ACT_SHOT = 0, 2
 _F_INGRESS = 1
 _BUFFER = -64  # On the stack.
@@ -51,12 +51,12 @@ def _build_program(map_descriptor: int, *body: Statement) -> list[Statement]:
     """Set the named registers, and end with the labels "pass" and "drop"."""
     return [
         assign(_PACKET, "=", R1),
-        *load_map_address(_LEASE, map_descriptor),
+        *load_map_address(_MAP, map_descriptor),
         load_field(_GATE, _PACKET, _TC_CLASSID, 4),
         jump_if(_GATE, "==", 0, "pass"),
         jump_if(_GATE, ">=", GATE_COUNT, "drop"),
         assign(_GATE, "<<=", GATE_BYTES.bit_length() - 1),
-        assign(_GATE, "+=", _LEASE),
+        assign(_GATE, "+=", _MAP),
         *body,
         "pass",
         *return_value(_TC_ACT_OK),
@@ -85,9 +85,6 @@ def _require_ipv4() -> list[Statement]:
 def _check_gate(link_header_bytes: int, queue_label: str) -> list[Statement]:
     """Continue if the gate forwards the packet. Otherwise count it and jump to `queue_label`."""
     return [
-        *call_helper(_GET_COARSE_TIME),
-        load_field(R1, _LEASE, 0),
-        jump_if(R0, ">", R1, "queue"),
         load_field(R1, _GATE, 8 * Field.MODE),
         jump_if(R1, "==", Mode.UNORDERED, "forward"),
         jump_if(R1, "==", Mode.ORDERED, "compare_counts"),

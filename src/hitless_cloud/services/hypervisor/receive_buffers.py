@@ -22,7 +22,7 @@ from hitless.linux.files import write_file
 from hitless_cloud.linux import libc
 from hitless_cloud.services.hypervisor.poller import Poller
 
-RECEIVE_BUFFERS_FEATURE = b"receive-buffers/1"  # Of a successor that adopts the files.
+RECEIVE_BUFFERS_FEATURE = b"receive-buffers/1"  # Without it, hitless 0.2.1 restores the sizes.
 ENLARGED_BYTES = 96 << 20  # What the kernel charges for MIGRATION_QUEUE_LENGTH full packets.
 RESTORE_TIMEOUT_S = 2.0  # Then the guest reads too slowly, with or without a backlog.
 _POLL_INTERVAL_S = 0.1
@@ -154,7 +154,7 @@ class ReceiveBuffers:
 
 
 def adopt_enlarged_buffers(runtime_directory: str, by_pid: Mapping[int, ReceiveBuffers]) -> None:
-    """Also delete the files of guests that a hypervisor of hitless 0.1.0 has removed."""
+    """Adopt the original sizes of the guests in `by_pid`, and delete the files of any other."""
     for name in os.listdir(runtime_directory):
         if name.startswith(_FILE_PREFIX):
             try:

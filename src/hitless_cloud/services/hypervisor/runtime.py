@@ -11,7 +11,7 @@ from hitless_cloud.compat.membership import Membership
 from hitless_cloud.services.config import CloudConfig
 from hitless_cloud.services.messages import GuestReport, GuestSpec
 
-# Guests that use one of these cannot be handed to a hypervisor of version 0.1.0.
+# Behaviour that waits for a contract, because the preceding release may be unable to adopt it.
 Feature = Literal["large_writes"]
 
 

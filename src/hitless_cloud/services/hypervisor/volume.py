@@ -14,7 +14,7 @@ from hitless_cloud.services.hypervisor.launcher import get_user_id
 from hitless_cloud.services.hypervisor.poller import Poller
 from hitless_cloud.services.messages import GuestSpec
 
-# A hypervisor of version 0.1.0 cannot serve a mount that permits larger writes.
+# Of a guest that started before the contract of release 4. A mount keeps its limit.
 COMPATIBLE_MAX_WRITE_BYTES = 128 << 10
 MAX_PENDING_BYTES = 4 << 20  # Of one volume. Further requests wait in the kernel.
 MAX_SNAPSHOT_BYTES = 2 << 20  # Of all volumes. A handoff copies them during its pause.

@@ -1,8 +1,7 @@
 """QEMU's link, and the conversion between its Ethernet frames and the host's IPv4 packets.
 
 QEMU has a TAP, and the hypervisor a packet socket on it for the frames that the kernel does not
-forward. That socket behaves as the datagram socket which hitless 0.1.0 expects in a handoff, and
-which QEMU has instead of a TAP if that version launched it, or if the host has no eBPF.
+forward. On a host without eBPF, a pair of datagram sockets replaces both.
 """
 
 import collections

@@ -125,7 +125,7 @@ class MigrationRelay:
         stream = self._stream or await self._link.open_stream(address, self._record.peer, hello)
         self._retry_s = _MIN_RETRY_S
         try:
-            await self._mark_departed(stream)
+            await self._mark_departed()
             await self._forward_packets(stream)
         finally:
             self._stream = None
@@ -143,10 +143,9 @@ class MigrationRelay:
             elif start_time == self._wait_start_time:
                 raise ConnectionError(f"{address} is unreachable")
 
-    async def _mark_departed(self, stream: Stream) -> None:
-        if stream.is_extended():
-            marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
-            await asyncio.wait([self._tasks.spawn_isolated(marking)], timeout=_MARK_TIMEOUT_S)
+    async def _mark_departed(self) -> None:
+        marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
+        await asyncio.wait([self._tasks.spawn_isolated(marking)], timeout=_MARK_TIMEOUT_S)
 
     async def _forward_packets(self, stream: Stream) -> None:
         spool = self._spool

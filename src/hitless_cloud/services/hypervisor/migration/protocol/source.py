@@ -202,8 +202,7 @@ class Source:
 
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""
-        if stream.is_extended():
-            await self._send_host_state(stream, pause_start_time + _FLOWS_TIMEOUT_S)
+        await self._send_host_state(stream, pause_start_time + _FLOWS_TIMEOUT_S)
         earlier_count = len(self.spool)
         self.spool.add_packets(packets)
         self.spool.discard_packets(earlier_count)
@@ -237,8 +236,7 @@ class Source:
 
     async def _send_host_state(self, stream: Stream, deadline: float) -> None:
         def send_state() -> None:
-            size = read_export_size(self.guest.volume.size_path)
-            if size and stream.has_export_size_protocol():
+            if size := read_export_size(self.guest.volume.size_path):
                 stream.call(ExportSize(size))
             if flows := udp_flows.export_flows(self.guest.spec.address):
                 stream.call(UdpFlows(flows))

@@ -6,8 +6,6 @@ import signal
 import time
 from collections.abc import Awaitable, Callable
 
-import msgspec
-
 from hitless_cloud.linux import tcp_diag
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
@@ -39,7 +37,6 @@ _ORPHAN_TIMEOUT_S = 0.1  # In the pause.
 _FRAGMENT_TIMEOUT_S = 0.02  # In the pause.
 _MAX_UNRELATED_PACKET_COUNT = 8  # Delivered meanwhile. The parked guest's buffers must hold them.
 _MAX_FRAGMENT_COUNT = 48  # Of the largest packet.
-_MAX_FORWARDED_REPLAY_BYTES = 1024  # Fits the smallest receive buffer.
 _PARK_TIMEOUT_S = 0.7  # The guest runs meanwhile, but a held SYN is repeated after a second.
 _log = logging.getLogger(__name__)
 
@@ -102,7 +99,6 @@ class Switchover:
         self._enlarged_keys: set[object] = set()
         self._inodes: dict[int, int] = {}  # By descriptor, once the guest is parked.
         self._states_without_descriptor: list[SocketState] = []
-        self._forwarded_replay: list[bytes] = []  # If the checkpoint cannot carry it.
 
     async def settle(self) -> bool:
         """Wait, while the guest runs, until every connection can move. Return whether it waited."""
@@ -167,7 +163,7 @@ class Switchover:
 
     def list_first_packets(self) -> list[bytes]:
         """Return the packets that the destination must inject ahead of the held ones."""
-        return self._forwarded_replay + self._interceptor.connection_requests
+        return list(self._interceptor.connection_requests)
 
     async def close(self) -> None:
         """Resume the guest, unless it has departed. The caller must not cancel this."""
@@ -212,10 +208,6 @@ class Switchover:
         if pending and len(pending) > (limit := handshakes.get_pending_limit()):
             self._interceptor.holds_connection_requests = True
             return f"{len(pending)} connections wait to be accepted, and at most {limit} can move"
-        is_extended = self._stream.is_extended()
-        for entry in pending:
-            if not is_extended and entry.queued_size > _MAX_FORWARDED_REPLAY_BYTES:
-                return f"a connection of port {entry.local[1]} waits to be accepted"
         address = self._guest.spec.address
         if busy := handshakes.find_busy_local_connection(entries, address, self._earlier_keys):
             return f"a loopback connection of port {busy.local[1]} waits to be accepted"
@@ -248,9 +240,6 @@ class Switchover:
         if pending := handshakes.select_pending(entries):
             listeners = await self._stream.run(lambda: sockets.open_listeners(self._guest))
             states += self._handshakes.read_pending(listeners, pending)
-        if not self._stream.is_extended():
-            self._forwarded_replay = [packet for state in states for _, packet in state.datagrams]
-            states = [msgspec.structs.replace(state, datagrams=()) for state in states]
         self._states_without_descriptor = states
 
     def _check_size(self, written_size: int) -> None:
@@ -266,13 +255,9 @@ class Switchover:
         ranges = self._tracker.scan(reset=False)
         self._check_size(ranges.total_size)
         self._precopy.send_last_round(ranges)
-        includes_clamps = self._stream.has_export_size_protocol()
         states = sockets.read_sockets(
-            self._guest, self._inodes, self._orphans.replacements, deadline, includes_clamps
+            self._guest, self._inodes, self._orphans.replacements, deadline
         )
         states += self._states_without_descriptor
-        if not self._stream.is_peer_current():
-            states = sockets.repeat_local_fins(states)
-            sockets.check_old_destination(states)
         before_checkpoint()
         self._stream.call(Checkpoint(states))

@@ -1,6 +1,5 @@
 """Reads the sockets of a parked guest, and recreates them for its copy. These functions block."""
 
-import collections
 import contextlib
 import errno
 import functools
@@ -59,10 +58,6 @@ class NotTransferableError(Exception):
     reason: AbortReason = "failed"  # If it lasts.
 
 
-class OldDestinationError(NotTransferableError):
-    reason: AbortReason = "not_migratable"
-
-
 def describe_orphan(
     local: Address, peer: Address, connection: Connection, replay: Sequence[bytes] = ()
 ) -> SocketState:
@@ -110,16 +105,13 @@ def read_sockets(
     inodes: Mapping[int, int],
     orphans: Sequence[socket.socket],
     deadline: float,
-    includes_clamps: bool,
 ) -> list[SocketState]:
     """Return `orphans`, then the sockets of a parked guest by ascending descriptor.
 
     `inodes` is from `read_socket_inodes`, in the same pause.
-    An older destination refuses TCP_WINDOW_CLAMP, which the kernel sets for every connection.
     """
     states: list[SocketState] = []
     states_by_inode: dict[int, SocketState] = {}
-    accept_counts = collections.Counter[Address]()
     unnumbered = ((None, orphan) for orphan in orphans)
     for descriptor, connection in itertools.chain(unnumbered, _open_sockets(guest, inodes)):
         if time.monotonic() > deadline:
@@ -130,64 +122,16 @@ def read_sockets(
         else:
             states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
             states_by_inode[inode] = states[-1]
-            if includes_clamps and states[-1].protocol == "tcp":
+            if states[-1].protocol == "tcp":
                 _add_window_clamp(connection, states[-1])
-            if states[-1].backlog is not None:
-                accept_counts[states[-1].local] += tcp_repair.get_accept_queue_length(connection)
     _check_descendants(guest)
     check_local_connections(states, guest.spec.address)
-    _mark_requirements(states, accept_counts, guest.spec.address)
     return states + _describe_local_orphans(states, guest.spec.address)
 
 
 def _add_window_clamp(connection: socket.socket, state: SocketState) -> None:
     if any(clamp := connection.getsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 4)):
         state.options[Extension.WINDOW_CLAMP] = clamp
-
-
-def repeat_local_fins(states: Sequence[SocketState]) -> list[SocketState]:
-    """Make the closed end of each loopback connection send its FIN again, once it is restored.
-
-    An older destination cannot inject that FIN. It restores connections in the order of `states`,
-    in which the closed end follows the open one.
-    """
-    result = list(states)
-    indexes = {(state.local, state.peer): index for index, state in enumerate(states)}
-    for index, state in enumerate(states):
-        connection, peer = state.connection, state.peer
-        if (
-            Extension.LOOPBACK_QUEUE not in state.options
-            or connection is None
-            or peer is None
-            or (connection.peer_ending, connection.local_fin) != ("fin", "none")
-            or connection.unacknowledged
-            or connection.unsent
-        ):
-            continue
-        closed_index = indexes.get((peer, state.local), index)
-        closed = states[closed_index]
-        if closed_index > index and closed.descriptor is None and not closed.datagrams:
-            assert closed.connection is not None
-            options = {**state.options}
-            del options[Extension.LOOPBACK_QUEUE]
-            waiting = msgspec.structs.replace(connection, peer_ending="none")
-            sending = msgspec.structs.replace(closed.connection, local_fin="unsent")
-            result[index] = msgspec.structs.replace(state, connection=waiting, options=options)
-            result[closed_index] = msgspec.structs.replace(closed, connection=sending)
-    return result
-
-
-def check_old_destination(states: Sequence[SocketState]) -> None:
-    """Raise if hitless 0.2.0 would refuse `states`. Unlike an option, queued state may soon end."""
-    for state in states:
-        for name in itertools.filterfalse(socket_options.is_released_name, state.options):
-            detail = (
-                f"a socket of port {state.local[1]} has the state {name}, which the destination's"
-                " older hypervisor cannot restore"
-            )
-            if name in socket_restore.EXTENSIONS:
-                raise OldDestinationError(detail)
-            raise MigrationError("not_migratable", detail)
 
 
 def _check_descendants(guest: Guest) -> None:
@@ -209,41 +153,6 @@ def _list_children(pid: int) -> list[int]:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
             children += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
     return children
-
-
-def _mark_requirements(
-    states: Sequence[SocketState], accept_counts: Mapping[Address, int], guest_address: str
-) -> None:
-    """Make a build refuse the `states` that it would accept and then restore incompletely."""
-    group_sizes = collections.Counter[Address]()
-    for state in states:
-        if state.datagrams and "reuse_port" in state.options:
-            group_sizes[state.local] += datagrams.estimate_queue_size(state.datagrams)
-    for state in states:
-        hosts = [sender[0] for sender, _ in state.datagrams]
-        connection = state.connection
-        if (
-            state.peer
-            and connection
-            and (
-                connection.unsent
-                or connection.local_fin != "none"
-                or connection.peer_ending != "none"
-            )
-        ):
-            hosts.append(state.peer[0])
-        if any(is_local_host(host, guest_address) for host in hosts):
-            state.options[Extension.LOOPBACK_QUEUE] = b""
-        if state.backlog is not None:
-            can_overflow = accept_counts[state.local] > state.backlog + 1
-        else:
-            is_member = state.protocol == "udp" and "reuse_port" in state.options
-            other_size = group_sizes[state.local] - datagrams.estimate_queue_size(state.datagrams)
-            can_overflow = (
-                is_member and other_size > 0 and group_sizes[state.local] > state.buffer_sizes[1]
-            )
-        if can_overflow:
-            state.options[Extension.GROUP_QUEUE] = b""
 
 
 def _describe_local_orphans(states: Sequence[SocketState], guest_address: str) -> list[SocketState]:
@@ -500,7 +409,6 @@ def cancel_reading(guest: Guest) -> None:
 
 def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
     """Recreate `states` in the namespace of an incoming guest, and send them to it."""
-    states = [*states, *_describe_local_orphans(states, guest.spec.address)]  # For an older source.
     originals = [
         state
         for state in states
@@ -665,6 +573,4 @@ def _read_connection(connection: socket.socket, options: dict[str, bytes]) -> Co
         options[Extension.URGENT_MARK] = msgspec.msgpack.encode(details.urgent_mark)
     if details.has_fin_before_reset:
         options[Extension.FIN_BEFORE_RESET] = b""
-    if state.peer_ending == "reset" and not tcp_repair.has_opened(state):
-        options[Extension.REFUSED_CONNECT] = b""
     return state

@@ -19,8 +19,6 @@ import logging
 import socket
 from collections.abc import Container, Iterable, Sequence
 
-import msgspec
-
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.linux import packets, tcp_repair
 from hitless_cloud.linux.accept_ring import AcceptRing
@@ -39,7 +37,6 @@ from hitless_cloud.services.hypervisor.migration.sockets.rebuild_log import (
     RebuildLog,
 )
 from hitless_cloud.services.hypervisor.migration.sockets.socket_restore import (
-    Extension,
     is_local_host,
 )
 
@@ -68,7 +65,7 @@ def find_busy_local_connection(
     """Return an unaccepted connection of the guest to itself that cannot move yet.
 
     Nothing holds a local client's packets, so it must have none to send during the replay. Only
-    those of `earlier_keys` move: the guest soon accepts most, and an earlier build refuses them.
+    those of `earlier_keys` move: the guest soon accepts most of the others.
     """
     sending_keys = {item[:2] for item in entries if item.queued_size}
     for entry in select_pending(entries):
@@ -210,9 +207,6 @@ class Handshakes:
                 with self._interceptor.isolate(*key):
                     sockets.create_time_wait(guest, listeners, state)
                     sockets.replay_handshake(guest, listeners, state)
-                if sockets.is_local_handshake(guest, state):
-                    options = state.options | {Extension.LOOPBACK_QUEUE: b""}
-                    state = msgspec.structs.replace(state, options=options)
                 states.append(state)
             self._log.add_entry(key, None)
         return states

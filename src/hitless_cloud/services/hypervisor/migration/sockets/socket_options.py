@@ -184,11 +184,6 @@ def list_unknown_names(protocol: str, options: Mapping[str, bytes]) -> list[str]
     return [name for name in options if not any(name in names for names in known)]
 
 
-def is_released_name(name: str) -> bool:
-    """Return whether hitless 0.2.0 restores the option `name`. Later ones use upper case."""
-    return name.islower() and any(name in table for table in _OPTIONS.values())
-
-
 def set_options(protocol: str, connection: socket.socket, options: Mapping[str, bytes]) -> None:
     """Set all but those of `set_final_options`. Names of other state are ignored."""
     _set_listed_options(connection, _OPTIONS[protocol], options)

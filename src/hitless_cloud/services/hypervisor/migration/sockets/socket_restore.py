@@ -34,7 +34,7 @@ class Extension:
     PENDING_ERROR = "pending_error"
     SHUTDOWN = "shutdown"
     WINDOW_CLAMP = "window_clamp"
-    # These have no value. They mark what an earlier build would lose without an error.
+    # A source of hitless 0.2.1 sends these, which have no value and no effect.
     REFUSED_CONNECT = "refused_connect"
     LOOPBACK_QUEUE = "loopback_queue"
     GROUP_QUEUE = "reuse_port_queue"
