@@ -1,7 +1,9 @@
 BIN := .venv/bin
-RUN_LABS = $(BIN)/pytest -q --dist loadgroup --pin-workers
+CPU_COUNT := $(shell nproc)
+PYTEST = $(BIN)/pytest -q --durations=10
+RUN_LABS = $(PYTEST) --dist loadgroup --no-loadscope-reorder --pin-workers
 
-.PHONY: chaos benchmark setup lock demo lint test test-timed test-upgrade test-known-issues test-openstack openstack-lab
+.PHONY: chaos benchmark setup lock demo lint test test-units test-labs test-timed test-upgrade test-known-issues test-openstack openstack-lab
 
 setup:
 	@scripts/setup.sh
@@ -47,18 +49,23 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Labs check time limits, so they run apart from the other tests and with 8 cores each. Those with
-# limits in milliseconds run one at a time: a virtual machine's host may not have CPU time for two.
-test: lint
-	@scripts/setup.sh chromium dropbear-bin fonts-dejavu-core openssh-client \
-		prometheus sqlite3 systemd
-	$(BIN)/pytest -q -m "not lab and not timed" --dist worksteal -n $$(( ($$(nproc) + 1) / 2 ))
-	$(RUN_LABS) -n $$(( ($$(nproc) + 7) / 8 )) -m "lab and not chaos and not timed"
-	cpus=$$($(BIN)/python -m tests.support.steady_cpus) && taskset -c $$cpus $(MAKE) test-timed
+# The untimed tests share a large machine. Those with limits in milliseconds run after them, each lab
+# on 8 CPUs of its own, and serially if the machine's host withholds CPU time.
+test:
+	@scripts/setup.sh chromium dropbear-bin fonts-dejavu-core openssh-client prometheus sqlite3 systemd
+	@rm -f build/cpu-shortage
+	@$(MAKE) --no-print-directory --output-sync -j $$(( $(CPU_COUNT) >= 16 ? 3 : 1 )) lint test-units test-labs
+	@$(MAKE) --no-print-directory test-timed
+
+test-units:
+	$(PYTEST) -m "not lab and not timed" --dist worksteal -n $$(( ($(CPU_COUNT) + 1) / 2 ))
+
+test-labs:
+	$(RUN_LABS) -m "lab and not chaos and not timed" -n $$(( ($(CPU_COUNT) + 3) / 4 ))
 
 test-timed:
-	$(BIN)/pytest -q -m "timed and not lab" --dist worksteal -n $$(( ($$(nproc) + 3) / 4 ))
-	$(RUN_LABS) -n 1 -m "timed and lab and not chaos"
+	$(PYTEST) -m "timed and not lab" --dist worksteal -n $$(( ($(CPU_COUNT) + 5) / 6 ))
+	$(RUN_LABS) -m "timed and lab and not chaos" -n $$(( $(CPU_COUNT) >= 24 ? $(CPU_COUNT) / 8 - 1 : 1 ))
 
 # From hitless 0.2.1, which it takes from Git history. `make test` includes these tests.
 test-upgrade: setup

@@ -1,10 +1,7 @@
-import os
-
 import pytest
 
 from hitless.rpc import tasks
 from tests.support.postgres import database_config, postgres_server  # noqa: F401
-from tests.support.steady_cpus import LAB_CPU_COUNT
 
 # These check guests' pauses or other limits in milliseconds.
 TIMED_TESTS = (
@@ -25,6 +22,17 @@ TIMED_TESTS = (
     "tests/upgrade/test_released_guests.py",
     "tests/upgrade/test_self_upgrade.py",
 )
+# These labs take over 90 s, so they start first, or one worker would run alone at the end.
+LONG_TESTS = (
+    "tests/cli/test_operator.py",
+    "tests/deployment/test_guide.py",
+    "tests/lab/test_canaries.py",
+    "tests/lab/test_database_faults.py",
+    "tests/lab/test_operations.py",
+    "tests/lab/test_preconditions.py",
+    "tests/upgrade/test_released_cloud.py",
+    "tests/upgrade/test_self_upgrade.py",
+)
 
 
 def pytest_itemcollected(item):
@@ -32,17 +40,8 @@ def pytest_itemcollected(item):
         item.add_marker(pytest.mark.timed)
 
 
-def pytest_addoption(parser):
-    parser.addoption("--pin-workers", action="store_true", help="Give each worker its own CPUs.")
-
-
-def pytest_configure(config):
-    """Labs that share CPUs delay each other's guests, and each sizes itself for all of them."""
-    if config.getoption("--pin-workers") and (name := os.environ.get("PYTEST_XDIST_WORKER")):
-        cpus, worker_count = sorted(os.sched_getaffinity(0)), config.workerinput["workercount"]
-        index = int(name.removeprefix("gw")) % worker_count
-        size = min(len(cpus) // worker_count, LAB_CPU_COUNT)
-        os.sched_setaffinity(0, cpus[index * size : (index + 1) * size] or cpus)
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: not item.nodeid.startswith(LONG_TESTS))
 
 
 @pytest.fixture(autouse=True)
