@@ -15,6 +15,10 @@ from hitless_cloud.failover.config import REFUSAL_PORT
 from hitless_cloud.services.api.application import MAX_BODY_BYTES
 
 MIN_API_CONNECTIONS = 8
+# A queue of this length means overload. A stall cannot cause it at 1,000 requests/s for each proxy,
+# because a request is queued for at most 2.3 s.
+OVERLOAD_QUEUE_LENGTH = 2400
+SHORT_QUEUE_LENGTH = 64  # The limit during overload. It keeps every API process busy.
 _MAX_HEADER_BYTES = 16 << 10  # Of the headers, and again of the URL.
 # HAProxy's status, and the API's error code that says the same.
 _ERRORS = {
@@ -25,6 +29,9 @@ _ERRORS = {
 COMMON_SETTINGS = """\
 global
     maxconn 8100
+    # By default HAProxy stops reusing backend connections once clients hold 20% of its descriptors.
+    tune.pool-low-fd-ratio 90
+    tune.pool-high-fd-ratio 95
 
 defaults
     balance roundrobin
@@ -36,7 +43,7 @@ defaults
     default-server check inter 1s fall 2 rise 1
 """
 # The limits on connections to an API, the queue timeout and the purge delay were measured:
-# journal/design/control-plane-speed.md, switchover.md and lab.md.
+# journal/design/control-plane-speed.md, overload.md, switchover.md and lab.md.
 _PROXY_SETTINGS = """
 global
     # A request takes a connection to an API only once it is whole, so this holds the largest.
@@ -78,6 +85,13 @@ listen api
 if {{ req.body_size gt {body_bytes} }}
     http-request deny status 400 if {{ req.hdrs,length gt {header_bytes} }} \
 || {{ url,length gt {header_bytes} }}
+    # In overload, refuse a request at once unless the queue is short. The counter of refusals
+    # extends that state, which ends 1 to 2 s after the last one.
+    http-request track-sc1 int(0) table overload if {{ queue ge {short_queue_length} }}
+    http-request sc-inc-gpc0(1) if {{ queue ge {overload_queue_length} }} \
+|| {{ sc1_gpc0_rate gt 0 }}
+    http-request return status 503 content-type application/json string '{overloaded}' \
+hdr Retry-After 1 if {{ sc1_gpc0_rate gt 0 }}
     timeout http-request 10s
     timeout http-keep-alive 110s
     timeout server 4s
@@ -85,6 +99,9 @@ if {{ req.body_size gt {body_bytes} }}
     # A stopping API waits until its idle connections are closed, so purge them within a second.
 {servers}
 {api_errors}
+
+backend overload
+    stick-table type integer size 1 store gpc0_rate(1s)
 
 # While no API process runs, the database agent refuses requests and names what it waits for.
 backend refusals
@@ -161,6 +178,9 @@ def format_proxy_config(
         body_bytes=MAX_BODY_BYTES,
         header_bytes=_MAX_HEADER_BYTES,
         too_large=_format_error("body_too_large", f"the body exceeds {MAX_BODY_BYTES} bytes"),
+        short_queue_length=SHORT_QUEUE_LENGTH,
+        overload_queue_length=OVERLOAD_QUEUE_LENGTH,
+        overloaded=_format_error("overloaded", "requests arrive faster than the API serves them"),
         is_drained=f"!{{ srv_is_up(api/{node.name}) }} {{ nbsrv(api) gt 0 }}",
         is_cut_off="{ nbsrv(other_apis) eq 0 } { nbsrv(own_database) eq 0 }"
         " { nbsrv(other_proxies) gt 0 }",
