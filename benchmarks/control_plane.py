@@ -155,7 +155,7 @@ async def measure_control_plane(cloud):
         "list page of 100": lambda: cloud.admin.get("/v1/servers", headers={"X-Tenant": tenant}),
         "cordon and uncordon": cordon_and_uncordon,
         "get_host": lambda: cloud.run_operation(operations.get_host, "host-1"),
-        "list_hosts, all": lambda: cloud.run_operation(operations.list_hosts, {}),
+        "list_hosts, all": lambda: cloud.list_hosts({}),
         "scheduler's capacity": lambda: cloud.run_operation(ledger.load_hosts, None, ()),
         "scheduler, idle": cloud.schedule_guests,
         "revisions": lambda: desired_state.load_revisions(database),

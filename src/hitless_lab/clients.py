@@ -9,7 +9,7 @@ import httpx
 
 from hitless.cli.client import OperatorClient
 from hitless.database.config import DatabaseConfig
-from hitless.database.primary import Connection
+from hitless.database.connection import BaseConnection
 from hitless.linux.files import read_secret
 from hitless.protocol.configuration import load_toml
 from hitless.rpc.tls import create_anonymous_context
@@ -29,9 +29,9 @@ def create_api_client(description: LabDescription) -> httpx.AsyncClient:
     )
 
 
-async def connect_to_database_server(config: DatabaseConfig, address: str) -> Connection:
+async def connect_to_database_server(config: DatabaseConfig, address: str) -> BaseConnection:
     """Connect to the server at `address`, whether or not it is the primary."""
-    connection: Connection = await asyncpg.connect(
+    connection: BaseConnection = await asyncpg.connect(
         host=address,
         port=POSTGRES_PORT,
         user=config.user,

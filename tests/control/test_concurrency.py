@@ -8,7 +8,7 @@ import pytest
 
 from hitless.orchestrator.driver import Move
 from hitless_cloud.services.messages import ReportPorts, ReportRoutes, WatchRoutes
-from hitless_cloud.services.store import operations
+from hitless_cloud.services.store import operations, reservations
 from tests.support.control_plane import get_guests, report_guest, start_migration, uncordon_node
 
 MIGRATION_COUNT = 10
@@ -74,7 +74,7 @@ class Actors:
             Move(next(self.migration_ids), guest.guest_id, source, destination)
             for guest in [guest for guest in guests if guest.running][:1]
         ]
-        if await run_operation(operations.reserve, moves, cordon=source, owner="test") and moves:
+        if await run_operation(reservations.reserve, moves, cordon=source, owner="test") and moves:
             await run_operation(start_migration, moves[0].migration_id, 1, 0)
         await run_operation(uncordon_node, source, "test", preferred=True)
         await run_operation(operations.set_preferred, [destination])

@@ -16,7 +16,7 @@ from hitless_cloud.services.messages import (
     WatchRoutes,
 )
 from hitless_cloud.services.store import operations
-from hitless_cloud.services.store.ledger import change_ledger
+from hitless_cloud.services.store.transactions import change_ledger
 from tests.support.control_plane import cordon_node, get_guests, report_guest, uncordon_node
 
 
@@ -165,12 +165,12 @@ async def test_deleted_guest_claims_its_memory_until_its_host_reports(cloud):
 async def test_list_hosts_returns_only_changes(cloud):
     host = await cloud.add_node("host-0")
     await cloud.add_node("host-1")
-    hosts = await cloud.run_operation(operations.list_hosts, {})
+    hosts = await cloud.list_hosts({})
     revisions = {name: item.revision for name, item in hosts.items()}
-    assert await cloud.run_operation(operations.list_hosts, revisions) == {}
+    assert await cloud.list_hosts(revisions) == {}
     guest_id = await cloud.run_server(host)
     await cloud.run_operation(operations.remove_host, "host-1", powered_off=False)
-    hosts = await cloud.run_operation(operations.list_hosts, revisions)
+    hosts = await cloud.list_hosts(revisions)
     assert hosts["host-1"] is None
     assert [guest.guest_id for guest in hosts["host-0"].guests] == [guest_id]
 

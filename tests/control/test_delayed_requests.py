@@ -7,11 +7,11 @@ import time
 import uuid
 from types import SimpleNamespace
 
-import asyncpg
 import pytest
 
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
 from hitless_cloud.services.api import administration, draining, operation, servers, tenant_queues
+from hitless_cloud.services.store import cordons
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_tenant_token, report_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -124,14 +124,14 @@ async def test_abandoned_uncordon_does_not_commit(cloud, create_driver, monkeypa
     await cloud.add_node("host-0")
     driver = await create_driver(1)
     await driver.cordon("host-0", "operator")
-    fetchmany = asyncpg.Connection.fetchmany
+    set_cordons = cordons.set_cordons
 
-    async def execute_without_reply(connection, *arguments):
-        await fetchmany(connection, *arguments)
+    async def execute_without_reply(connection, *arguments, **keywords):
+        await set_cordons(connection, *arguments, **keywords)
         connection.terminate()
         raise ConnectionResetError
 
-    monkeypatch.setattr(asyncpg.Connection, "fetchmany", execute_without_reply)
+    monkeypatch.setattr(cordons, "set_cordons", execute_without_reply)
     with pytest.raises(ConnectionError):
         await driver.uncordon("host-0", "operator")
 

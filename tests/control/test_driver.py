@@ -27,15 +27,16 @@ async def test_cordon_returns_the_current_host(cloud, create_driver):
     assert await driver.cordon("unknown", "upgrade") is None
 
 
-async def test_cordon_returns_no_host_that_changed_while_it_waited(cloud, create_driver):
+async def test_cordon_returns_the_changes_that_it_waited_for(cloud, create_driver):
     driver = await create_driver(1)
     async with cloud.database.transaction() as connection:
         await operations.set_preferred(connection, ["host-0"])
         cordon = asyncio.create_task(driver.cordon("host-0", "upgrade"))
         await wait_until(lambda: cloud.database.fetch("SELECT FROM pg_locks WHERE NOT granted"))
 
-    assert await cordon is None
-    assert (await driver.get_host("host-0")).cordons == ("upgrade",)
+    host = await cordon
+    assert host == await driver.get_host("host-0")
+    assert (host.cordons, host.preferred) == (("upgrade",), True)
 
 
 async def test_superseded_leader_has_no_effect(create_driver):

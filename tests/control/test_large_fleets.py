@@ -13,7 +13,7 @@ from hitless_cloud.services.conductor import closing, heartbeat_pacing, reachabi
 from hitless_cloud.services.conductor.service import Conductor
 from hitless_cloud.services.messages import WatchRoutes
 from hitless_cloud.services.scheduler import schedule_guests
-from hitless_cloud.services.store import desired_state, ledger, operations, scheduling
+from hitless_cloud.services.store import desired_state, fleet_view, operations, scheduling
 from tests.support.control_plane import (
     cordon_node,
     get_guests,
@@ -53,8 +53,7 @@ async def test_ledger_refuses_an_outdated_proposal(cloud, conflict):
     first, second = await cloud.run_operation(scheduling.list_pending_guests, 0, "")
 
     async def place_guest(connection, pending, host):
-        async with ledger.change_ledger(connection) as change:
-            return await scheduling.place_guests(change, {pending.guest: host})
+        return await scheduling.place_guests(connection, {pending.guest: host})
 
     if conflict == "cordon":
         await cloud.run_operation(cordon_node, "host-0", "operator")
@@ -68,7 +67,7 @@ async def test_ledger_refuses_an_outdated_proposal(cloud, conflict):
 async def test_schedulers_cache_follows_the_ledger(cloud):
     await cloud.add_node("host-0")
     await cloud.run_operation(cordon_node, "host-0", "operator")
-    view, server = scheduling.FleetView(), await cloud.create_server()
+    view, server = fleet_view.FleetView(cloud.database), await cloud.create_server()
     await schedule_guests(cloud.database, view=view)
     assert (await cloud.get_placement(server["id"]))["host"] is None
     await cloud.run_operation(uncordon_node, "host-0", "operator")

@@ -17,7 +17,7 @@ from hitless_cloud.services.messages import (
     WatchPorts,
     WatchRoutes,
 )
-from hitless_cloud.services.store import history, operations
+from hitless_cloud.services.store import history, operations, reservations
 from hitless_cloud.services.store.ledger import UNLISTED_TENANT
 from tests.control.test_api import get_error
 from tests.support.control_plane import (
@@ -555,7 +555,7 @@ async def test_restored_reservation_does_not_keep_a_guest_from_its_host(
     monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
     spec, other = await report_absent_guest(cloud, host, monkeypatch)
     moves = [Move("move", spec.guest_id, "host-0", "host-1")]
-    assert await cloud.run_operation(operations.reserve, moves, cordon=None, owner="test")
+    assert await cloud.run_operation(reservations.reserve, moves, cordon=None, owner="test")
     if is_started:  # Then its two ends report the outcome.
         await cloud.run_operation(start_migration, "move", 100, 0)
 
@@ -648,7 +648,7 @@ async def test_migration_cancels_the_exit_that_its_source_has_reported(cloud, ho
     monkeypatch.setattr(history.HistoryMonitor, "_confirm_exits", mock.AsyncMock())
     spec, other = await report_absent_guest(cloud, host, monkeypatch)
     moves = [Move("move", spec.guest_id, "host-0", "host-1")]
-    assert await cloud.run_operation(operations.reserve, moves, cordon=None, owner="test")
+    assert await cloud.run_operation(reservations.reserve, moves, cordon=None, owner="test")
     await cloud.run_operation(start_migration, "move", 100, 0)
     await report_guest(other, spec.guest_id, "incoming", "move", "listening")
 
@@ -701,7 +701,7 @@ async def test_guest_that_its_host_has_lost_blocks_no_drain(cloud, host, monkeyp
 async def test_recovery_releases_a_restored_reservation(cloud, host, monkeypatch):
     other = await cloud.add_node("host-1")
     moves = [Move("move", await cloud.run_server(host), "host-0", "host-1")]
-    assert await cloud.run_operation(operations.reserve, moves, cordon=None, owner="test")
+    assert await cloud.run_operation(reservations.reserve, moves, cordon=None, owner="test")
     await save_tables(cloud)
 
     await lose_commits(cloud, monkeypatch)

@@ -10,8 +10,8 @@ from hitless_cloud.services.messages import (
     WatchPorts,
     WatchRoutes,
 )
-from hitless_cloud.services.store import operations
-from hitless_cloud.services.store.migrations import MigrationRow
+from hitless_cloud.services.store import operations, reservations
+from hitless_cloud.services.store.migration_state import MigrationRow
 from tests.support.control_plane import cordon_node, get_guests, report_guest, start_migration
 
 
@@ -30,7 +30,7 @@ class Fleet:
 
     async def reserve(self, moves, cordon=None):
         return await self.cloud.run_operation(
-            operations.reserve, moves, cordon=cordon, owner="upgrade"
+            reservations.reserve, moves, cordon=cordon, owner="upgrade"
         )
 
     async def begin_copy(self):
@@ -59,7 +59,7 @@ class Fleet:
         return (await get_guests(self.source))[self.guest_id].migration.phase
 
     async def get_claims(self):
-        hosts = await self.cloud.run_operation(operations.list_hosts, {})
+        hosts = await self.cloud.list_hosts({})
         return {name: host.claimed_mib for name, host in hosts.items() if host.claimed_mib}
 
 
@@ -105,7 +105,7 @@ async def test_migration_completes_after_every_route_is_confirmed(cloud, fleet):
     assert await fleet.get_phase() == "completed"
     assert (await fleet.source.call(WatchPorts(-1))).ports[0].deleted
 
-    hosts = await cloud.run_operation(operations.list_hosts, {})
+    hosts = await cloud.list_hosts({})
     assert hosts["source"].guests == hosts["destination"].incoming != ()
     assert not await cloud.run_operation(operations.is_drained, "source")
     await fleet.finish_cleanup()
@@ -150,7 +150,7 @@ async def test_reservation_is_all_or_nothing(cloud, fleet):
     first, second = [await cloud.run_server(other, memory_mib=30) for _ in range(2)]
     pinned = await cloud.run_server(other, migratable=False)
     valid = Move("valid", first, "other", "destination")
-    before = await cloud.run_operation(operations.list_hosts, {})
+    before = await cloud.list_hosts({})
     for refused in [
         Move("full", second, "other", "destination"),
         Move("cordoned", second, "other", "source"),
@@ -162,7 +162,7 @@ async def test_reservation_is_all_or_nothing(cloud, fleet):
         assert not await fleet.reserve([valid, refused], cordon="other"), refused
     assert not await fleet.reserve([Move("stale", first, "large", "destination")])
     assert not await fleet.reserve([], cordon="destination")
-    assert await cloud.run_operation(operations.list_hosts, {}) == before
+    assert await cloud.list_hosts({}) == before
     assert await fleet.reserve([valid], cordon="other")
 
 

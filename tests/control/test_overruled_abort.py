@@ -3,7 +3,7 @@
 import pytest
 
 from hitless_cloud.services.messages import MigrationReport
-from hitless_cloud.services.store.migrations import MigrationRow
+from hitless_cloud.services.store.migration_state import MigrationRow
 
 
 @pytest.mark.parametrize("source_finishes_first", [True, False])

@@ -9,6 +9,7 @@ from hitless_cloud.driver.probes.timeouts import AdaptiveTimeout
 from hitless_cloud.linux import packets
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import operations, probes
+from tests.support.control_plane import cordon_node
 
 
 async def test_probe_guest_fits_a_full_host_and_blocks_no_drain(cloud):
@@ -23,7 +24,7 @@ async def test_probe_guest_fits_a_full_host_and_blocks_no_drain(cloud):
 
     host = await cloud.run_operation(operations.get_host, "host-0")
     assert (host.claimed_mib, host.guests) == (0, ())
-    await cloud.database.execute(operations.SET_CORDON_SQL, "host-0", "test", True, None)
+    await cloud.run_operation(cordon_node, "host-0", "test")
     assert await cloud.run_operation(operations.is_drained, "host-0")
 
 

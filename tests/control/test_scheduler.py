@@ -6,7 +6,7 @@ import pytest
 from hitless.orchestrator.driver import Move
 from hitless_cloud.compat import cap
 from hitless_cloud.services.scheduler import Scheduler
-from hitless_cloud.services.store import operations, scheduling
+from hitless_cloud.services.store import operations, reservations, scheduling
 from tests.support.control_plane import cordon_node, get_guests, uncordon_node
 from tests.support.waiting import wait_until
 
@@ -109,4 +109,4 @@ async def test_host_with_a_removed_member_gets_no_guest(cloud, removed_component
 
     assert await place_server(cloud) is None
     moves = [Move("move", guest_id, "source", "host-0")]
-    assert not await cloud.run_operation(operations.reserve, moves, cordon=None, owner="test")
+    assert not await cloud.run_operation(reservations.reserve, moves, cordon=None, owner="test")

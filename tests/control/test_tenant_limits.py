@@ -23,8 +23,12 @@ from hitless_cloud.services.messages import (
     WatchPorts,
 )
 from hitless_cloud.services.scheduler import schedule_guests
-from hitless_cloud.services.store import desired_state, operations, scheduling
-from hitless_cloud.services.store.ledger import change_ledger
+from hitless_cloud.services.store import (
+    desired_state,
+    fleet_view,
+    reservations,
+    scheduling,
+)
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_guests, import_release, report_event, report_guest
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -106,14 +110,14 @@ async def test_queue_admits_a_burst_and_refuses_a_lasting_backlog():
 
 
 async def test_host_that_does_not_start_a_guest_is_chosen_last(cloud, monkeypatch):
-    monkeypatch.setattr(scheduling, "SLOW_START_S", 0)
+    monkeypatch.setattr(fleet_view, "SLOW_START_S", 0)
     for name in ("host-0", "host-1"):
         await cloud.add_node(name)
     await cloud.create_server(host="host-0")
     await cloud.schedule_guests()
     await cloud.schedule_guests()  # Finds it routed.
-    view = scheduling.FleetView()
-    view.record_starting_guests(await cloud.database.fetch(scheduling.STARTING_GUESTS_SQL))
+    view = fleet_view.FleetView(cloud.database)
+    view.record_starting_guests(await cloud.database.fetch(fleet_view.STARTING_GUESTS_SQL))
     server_ids = [(await cloud.create_server(60))["id"] for _ in range(2)]
 
     await schedule_guests(cloud.database, view=view)
@@ -122,7 +126,7 @@ async def test_host_that_does_not_start_a_guest_is_chosen_last(cloud, monkeypatc
 
 
 async def test_one_tenant_cannot_fill_the_state_of_a_host(cloud, monkeypatch):
-    monkeypatch.setattr(scheduling, "MAX_GUESTS_PER_HOST", 2)
+    monkeypatch.setattr(fleet_view, "MAX_GUESTS_PER_HOST", 2)
     await cloud.add_node("host-0")
     for client in [cloud.client] * 3 + [await cloud.add_tenant("bob")]:
         (await client.post("/v1/servers", json={"memory_mib": 1})).raise_for_status()
@@ -135,8 +139,8 @@ async def test_one_tenant_cannot_fill_the_state_of_a_host(cloud, monkeypatch):
 
 
 async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkeypatch):
-    monkeypatch.setattr(scheduling, "SLOW_START_S", 0)
-    host, view = await cloud.add_node("host-0"), scheduling.FleetView()
+    monkeypatch.setattr(fleet_view, "SLOW_START_S", 0)
+    host, view = await cloud.add_node("host-0"), fleet_view.FleetView(cloud.database)
     server_id = (await cloud.create_server())["id"]
     pinned_id = (await cloud.create_server(host="host-0"))["id"]
 
@@ -148,7 +152,7 @@ async def test_guest_that_its_host_does_not_start_moves_to_another(cloud, monkey
         return {key: guest.state for key, guest in (await get_guests(host)).items()}
 
     await report_and_schedule(None)
-    view.record_starting_guests(await cloud.database.fetch(scheduling.STARTING_GUESTS_SQL))
+    view.record_starting_guests(await cloud.database.fetch(fleet_view.STARTING_GUESTS_SQL))
     view.record_starting_guests([])
     other = await cloud.add_node("host-1")
     await asyncio.sleep(0.01)  # The view caches the responsive hosts.
@@ -193,8 +197,7 @@ async def test_stale_proposal_does_not_exceed_the_guests_of_a_host(cloud, monkey
     await cloud.create_server()
     [pending] = await cloud.run_operation(scheduling.list_pending_guests, 0, "")
 
-    async with cloud.database.transaction() as connection, change_ledger(connection) as change:
-        assert not await scheduling.place_guests(change, {pending.guest: "host-0"})
+    assert not await cloud.run_operation(scheduling.place_guests, {pending.guest: "host-0"})
 
 
 async def test_migrations_do_not_exceed_the_guests_of_a_host(cloud, monkeypatch):
@@ -207,10 +210,10 @@ async def test_migrations_do_not_exceed_the_guests_of_a_host(cloud, monkeypatch)
         for key in "ab"
     ]
 
-    assert not await cloud.run_operation(operations.reserve, moves, cordon=None, owner="")
-    [refusal] = await cloud.run_operation(operations.explain_refused_moves, moves)
+    assert not await cloud.run_operation(reservations.reserve, moves, cordon=None, owner="")
+    [refusal] = await cloud.run_operation(reservations.explain_refused_moves, moves)
     assert refusal[:2] == (moves[1].guest_id, {"host-1"})
-    assert await cloud.run_operation(operations.reserve, moves[:1], cordon=None, owner="")
+    assert await cloud.run_operation(reservations.reserve, moves[:1], cordon=None, owner="")
 
 
 @pytest.mark.parametrize("release", [1, 2, 3, 4])

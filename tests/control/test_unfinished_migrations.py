@@ -19,7 +19,7 @@ from hitless_cloud.services.messages import (
     WatchPorts,
     WatchRoutes,
 )
-from hitless_cloud.services.store import operations
+from hitless_cloud.services.store import operations, reservations
 from tests.control.test_migrations import Fleet
 from tests.support.control_plane import get_guests, report_event, report_guest
 from tests.support.waiting import wait_until
@@ -201,7 +201,7 @@ async def test_exit_cancels_the_reservation_of_its_guest(cloud, is_event):
     source, _ = await cloud.add_node("source"), await cloud.add_node("destination")
     guest_id = await cloud.run_server(source)
     moves = [Move("move", guest_id, "source", "destination")]
-    assert await cloud.run_operation(operations.reserve, moves, cordon="source", owner="test")
+    assert await cloud.run_operation(reservations.reserve, moves, cordon="source", owner="test")
 
     if is_event:
         await report_event(source, guest_id, "ended")

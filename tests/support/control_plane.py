@@ -27,8 +27,9 @@ from hitless_cloud.services.messages import (
 )
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.service import LISTENER_KEY
-from hitless_cloud.services.store import operations
-from hitless_cloud.services.store.ledger import change_ledger
+from hitless_cloud.services.store import cordons, operations
+from hitless_cloud.services.store.host_revisions import HostRevisions
+from hitless_cloud.services.store.transactions import SHARED_LOCK_SQL, change_ledger
 from tests.support.postgres import find_free_port
 
 ADMIN_TOKEN = "the-administrator-token"
@@ -47,16 +48,24 @@ class MemoryDescriptorStore(dict):
         self[key] = StoredEntry(metadata, descriptors)
 
 
+async def change_cordon(connection, *fields):
+    changes = [cordons.CordonChange(*fields)]
+    sql = "SELECT role = 'host' FROM nodes WHERE name = $1"
+    is_host = await connection.fetchval(sql, changes[0].node)
+    await connection.execute(cordons.format_cordon_locks(changes, are_hosts=is_host))
+    await cordons.set_cordons(connection, changes, are_hosts=is_host)
+
+
 async def cordon_node(connection, node, owner):
-    await connection.execute(operations.CORDON_AND_DESCRIBE_SQL, [node], None, owner)
+    await change_cordon(connection, node, owner, True)
 
 
 async def uncordon_node(connection, node, owner, *, preferred=None):
-    await connection.execute(operations.SET_CORDON_SQL, node, owner, False, preferred)
+    await change_cordon(connection, node, owner, False, preferred)
 
 
 async def start_migration(connection, migration_id, *limits):
-    async with change_ledger(connection) as change:
+    async with change_ledger(connection, SHARED_LOCK_SQL) as change:
         await operations.start_migrations(change, {migration_id: limits})
 
 
@@ -95,7 +104,7 @@ class ControlPlane:
 
     async def start_api(self, release, predecessor=None, name=None):
         row_formats = import_release(release, "rows").ROW_FORMATS
-        features = import_release(release, "features").FEATURES if release > 1 else ()
+        features = import_release(min(release, 3), "features").FEATURES if release > 1 else ()
         return await self.start_service(
             "api", name or release, lambda context: Api(context, row_formats, features), predecessor
         )
@@ -186,6 +195,9 @@ class ControlPlane:
 
     async def get_placement(self, server_id):
         return (await self.admin.get(f"/admin/guests/{server_id}")).raise_for_status().json()
+
+    async def list_hosts(self, known_revisions):
+        return await HostRevisions(self.database).list_hosts(known_revisions)
 
     async def run_operation(self, operation, *arguments, **keywords):
         async with self.database.transaction() as connection:

@@ -7,7 +7,7 @@ wait reports success, so a late operation has its connection terminated and is n
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Any
 
 import asyncpg
@@ -18,13 +18,13 @@ from hitless.database.config import (
     LockTimeoutError,
     OutcomeUnknownError,
 )
+from hitless.database.connection import Connection
 from hitless.database.primary import (
     BARRIER_CALL,
     BARRIER_SQL,
     BARRIER_TIMEOUT_S,
     COMMIT_SETTINGS,
     DISCOVERY_TIMEOUT_S,
-    Connection,
     Primary,
     PrimaryFinder,
 )
@@ -43,6 +43,10 @@ _ADMITTED_REQUESTS_PER_CONNECTION = 4
 _COMMIT_SQL = "; ".join(
     [*(f"SET {name} = {value}" for name, value in COMMIT_SETTINGS.items()), BARRIER_SQL, "COMMIT"]
 )
+_NOTIFY_SQL = (
+    "SELECT pg_notify(channel, payload) FROM unnest($1::text[], $2::text[]) _ (channel, payload)"
+)
+_MAX_PAYLOAD_BYTES = 7999  # PostgreSQL's limit.
 # The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
 # there would hold its locks indefinitely. Such a session has sent no COMMIT. A COPY waits for its
 # client in the same state.
@@ -80,10 +84,17 @@ def _is_failure(connection: Connection, error: Exception) -> bool:
     return connection.is_closed() or isinstance(error, _SERVER_FAILURES)
 
 
+def _format_payload(keys: set[str]) -> str:
+    payload = "" if "" in keys else ",".join(keys)
+    return payload if len(payload.encode()) <= _MAX_PAYLOAD_BYTES else ""
+
+
 async def _handle_lock_failure(connection: Connection, error: Exception) -> LockTimeoutError:
-    """End the sessions of stalled clients, and name the other long transactions."""
+    """Roll back, end the sessions of stalled clients, and name the other long transactions."""
     holders = ""
     with contextlib.suppress(Exception):
+        if connection.is_in_transaction():
+            await connection.execute("ROLLBACK")
         await connection.execute(_TERMINATE_STALLED_SQL)
         holders = ", ".join(row[0] for row in await connection.fetch(_LOCK_HOLDERS_SQL))
     return LockTimeoutError(f"{error}; locks are held by {holders}" if holders else str(error))
@@ -98,6 +109,8 @@ class Database:
         self._finder = PrimaryFinder(config, session_sql)
         self._listeners: list[tuple[str, Callable[[str], None]]] = []
         self._tasks = TaskSet()
+        self._unsent_keys: dict[str, set[str]] = {}  # By channel.
+        self._notifier: asyncio.Task[None] | None = None
         self._request_slots = asyncio.Semaphore(
             config.pool_size * _ADMITTED_REQUESTS_PER_CONNECTION
         )
@@ -121,16 +134,18 @@ class Database:
 
     @contextlib.asynccontextmanager
     async def transaction(
-        self, timeout_s: float = OPERATION_TIMEOUT_S
+        self, timeout_s: float = OPERATION_TIMEOUT_S, *, first_sql: str = ""
     ) -> AsyncIterator[Connection]:
-        """Commit with a quorum. What the block read is confirmed even if it raises."""
+        """Commit with a quorum. What the block read is confirmed even if it raises.
+
+        `first_sql` has statements without parameters, which share the round trip of BEGIN.
+        """
         async with self._acquire(timeout_s) as (primary, connection):
+            connection.commit_statements, connection.commit_notifications = [], []
             try:
-                await connection.execute("BEGIN")
+                await connection.execute(f"BEGIN; {first_sql}")
                 yield connection
             except _LOCK_FAILURES as error:
-                with contextlib.suppress(Exception):
-                    await connection.execute("ROLLBACK")
                 raise await _handle_lock_failure(connection, error) from error
             except Exception as error:
                 if _is_failure(connection, error):
@@ -141,7 +156,7 @@ class Database:
                     raise DatabaseUnavailableError("no quorum confirmed the read") from error
                 raise
             try:
-                await connection.execute(_COMMIT_SQL)
+                await connection.execute(";".join([*connection.commit_statements, _COMMIT_SQL]))
             except _LOCK_FAILURES as error:  # NOTIFY and deferred triggers lock at the commit.
                 raise await _handle_lock_failure(connection, error) from error
             except Exception as error:
@@ -151,6 +166,8 @@ class Database:
                     raise
             else:
                 if not connection.is_closed():
+                    for notification in connection.commit_notifications:
+                        self.notify(*notification)
                     return
             raise OutcomeUnknownError(f"{primary.address} did not confirm the commit")
 
@@ -233,6 +250,16 @@ class Database:
                     # A failure costs only the time of a later preparation.
                     with contextlib.suppress(asyncpg.PostgresError, asyncpg.InterfaceError):
                         await acquired.fetch(sql, *arguments)
+
+    def notify(self, channel: str, keys: Iterable[str] = ("",)) -> None:
+        """Send `keys` to the listeners soon, joined by commas. An empty payload stands for any key.
+
+        PostgreSQL commits transactions with a NOTIFY one at a time, including their waits for a
+        standby. This one writes nothing and so waits for none. It can be lost, so listeners poll.
+        """
+        self._unsent_keys.setdefault(channel, set()).update(keys)
+        if self._notifier is None or self._notifier.done():
+            self._notifier = self._tasks.spawn_isolated(self._send_notifications())
 
     def listen(self, channel: str, callback: Callable[[str], None]) -> None:
         """Call `callback` with each payload, and with "" whenever some may have been missed."""
@@ -344,6 +371,16 @@ class Database:
         if primary.control.is_closed():
             primary.close()
         return ""
+
+    async def _send_notifications(self) -> None:
+        while self._unsent_keys:
+            keys, self._unsent_keys = self._unsent_keys, {}
+            payloads = list(map(_format_payload, keys.values()))
+            with contextlib.suppress(
+                OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError
+            ):
+                async with self._acquire(OPERATION_TIMEOUT_S) as (_, connection):
+                    await connection.execute(_NOTIFY_SQL, list(keys), payloads)
 
     async def _keep_listening(self) -> None:
         while True:

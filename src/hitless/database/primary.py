@@ -7,7 +7,7 @@ of CPU would have each handshake abandoned, and be unreachable for as long as th
 import asyncio
 import contextlib
 import re
-from typing import TYPE_CHECKING, Any, TypeAlias
+from typing import Any
 
 import asyncpg
 
@@ -17,15 +17,11 @@ from hitless.database.config import (
     DatabaseUnavailableError,
     NoPrimaryError,
 )
+from hitless.database.connection import Connection
 from hitless.linux.files import read_secret
 from hitless.rpc.peer import split_address
 from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import create_anonymous_context
-
-if TYPE_CHECKING:
-    Connection: TypeAlias = asyncpg.Connection[asyncpg.Record]
-else:
-    Connection = asyncpg.Connection
 
 BARRIER_TIMEOUT_S = 2.0
 DISCOVERY_TIMEOUT_S = 1.5  # How long a caller waits for a connection.
@@ -156,6 +152,7 @@ class PrimaryFinder:
                 timeout=_ATTEMPT_TIMEOUT_S,
                 server_settings=_SESSION_SETTINGS,
                 max_cached_statement_lifetime=0,
+                connection_class=Connection,
             )
             if self._session_sql:
                 await _run_session_sql(connection, self._session_sql)

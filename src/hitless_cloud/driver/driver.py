@@ -3,14 +3,15 @@
 import asyncio
 import contextlib
 import time
+import uuid
 from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
-from typing import Any
+from typing import Literal
 
 import asyncpg
 import httpx
 import msgspec
 
-from hitless.database.client import Connection, Database
+from hitless.database.client import OPERATION_TIMEOUT_S, Connection, Database
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
@@ -48,12 +49,17 @@ from hitless_cloud.driver.probes.measurements import METRICS
 from hitless_cloud.driver.running_guests import find_guest_blocker
 from hitless_cloud.driver.schema_runner import SchemaRunner
 from hitless_cloud.failover.client import AgentClient, SwitchoverError
-from hitless_cloud.services.store import ledger, operations
+from hitless_cloud.services.store import cordons, ledger, operations, reservations
+from hitless_cloud.services.store.cordons import CordonChange
 from hitless_cloud.services.store.group_commit import GroupCommitter
+from hitless_cloud.services.store.host_revisions import HostRevisions
+from hitless_cloud.services.store.reservations import Reservation
+from hitless_cloud.services.store.transactions import LEDGER_CHANNEL
 
 DRAIN_TIMEOUT_S = 3.0  # The orchestrator repeats the call for 25 s, and must pause within 30 s.
 _TRANSACTION_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.02
+_MAX_EXCHANGE_BATCH_SIZE = 100
 _FENCE_LOCK = 0x6665_6E63
 _REMOVED_NODES_SQL = f"""
 SELECT json_build_object(
@@ -92,25 +98,25 @@ class BuiltinDriver:
             self._change, operations.MigrationLimits, operations.start_migrations
         )
         self._cordons = Batcher(self._change_cordons)
+        self._exchanges = Batcher(self._apply_exchanges, max_size=_MAX_EXCHANGE_BATCH_SIZE)
+        self._host_revisions = HostRevisions(self._database)
         self._leftovers = LeftoverMembers(self._database, nodes, self._change)
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
-        self._database.listen(operations.CHANGE_CHANNEL, lambda _: self._changed.set())
+        self._database.listen(LEDGER_CHANNEL, lambda _: self._changed.set())
 
     async def warm_up(self) -> None:
         await self._database.refresh_connections()
 
     async def close(self) -> None:
         await self._probes.close()
-        await self._starts.wait_until_idle()
-        await self._cordons.wait_until_idle()
+        await self._wait_for_batches()
         await self._http.aclose()
         await self._database.close()
 
     async def fence(self, epoch: int) -> None:
-        await self._starts.wait_until_idle()  # A cancelled start must not commit afterwards.
-        await self._cordons.wait_until_idle()
+        await self._wait_for_batches()  # A cancelled change must not commit afterwards.
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             # Waits for every effect in flight, each of which holds the lock shared.
             await connection.execute(
@@ -118,7 +124,8 @@ class BuiltinDriver:
                 f" {release_names.CREATE_TABLE_SQL}"
             )
             await connection.execute("UPDATE leader_fence SET epoch = greatest(epoch, $1)", epoch)
-            await _hold_fence(connection, epoch)
+            with _convert_stale_epoch():
+                await connection.execute(_format_fence(epoch))
         self._epoch = epoch
 
     async def list_nodes(self) -> list[Node]:
@@ -175,13 +182,10 @@ class BuiltinDriver:
 
     async def cordon(self, node: str, owner: str) -> Host | None:
         self._gate.record_cordon(node, owner)
-        content = await self._change_cordon(
-            operations.CORDON_AND_DESCRIBE_SQL, node, [node], None, owner
-        )
-        return operations.decode_cordoned_host(content, owner)
+        return await self._change_cordon(CordonChange(node, owner, True))
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
-        await self._change_cordon(operations.SET_CORDON_SQL, node, node, owner, False, preferred)
+        await self._change_cordon(CordonChange(node, owner, False, preferred))
         self._probes.resume_node(node)
 
     async def set_preferred(self, hosts: Collection[str]) -> None:
@@ -222,8 +226,7 @@ class BuiltinDriver:
         return await self._checks.measure_api_latency()
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
-        async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
-            return await operations.list_hosts(connection, known_revisions)
+        return await self._host_revisions.list_hosts(known_revisions)
 
     async def get_host(self, name: str) -> Host | None:
         async with self._database.transaction() as connection:
@@ -231,12 +234,22 @@ class BuiltinDriver:
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
         async with self._change() as connection:
-            if await operations.reserve(connection, moves, cordon=cordon, owner=owner):
-                return True
-            refusals = await operations.explain_refused_moves(connection, moves)
-        if refusals:
-            raise ReservationRefusedError(*(DestinationRefusal(*item) for item in refusals))
-        return False
+            is_reserved = await reservations.reserve(connection, moves, cordon=cordon, owner=owner)
+        return is_reserved or await self._explain_refusal(moves)
+
+    async def exchange_reservations(
+        self, released_ids: Collection[str], moves: Sequence[Move]
+    ) -> bool:
+        """Cancel the reservations `released_ids` and reserve `moves`, or change nothing.
+
+        `moves` need new IDs, and may use the capacity and the guests of the released ones. Returns
+        False if one of those has started, and is otherwise refused like `reserve`. Concurrent calls
+        share a transaction. After a cancellation it can still commit, until `fence` returns.
+        """
+        for move in moves:
+            uuid.UUID(move.guest_id)  # An invalid one would fail the other calls of its batch.
+        is_reserved = await self._exchanges.submit(self._epoch, Reservation(moves, released_ids))
+        return is_reserved or await self._explain_refusal(moves)
 
     async def start_migration(
         self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
@@ -249,8 +262,7 @@ class BuiltinDriver:
             await operations.cancel_migration(connection, migration_id)
 
     async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
-        async with self._database.transaction() as connection:
-            rows = await operations.list_migrations(connection, migration_ids)
+        rows = await operations.list_migrations(self._database, migration_ids)
         return [
             Migration(
                 Move(row.id, row.guest_id, row.source, row.destination),
@@ -278,10 +290,21 @@ class BuiltinDriver:
             return await operations.remove_host(connection, host, powered_off=powered_off)
 
     @contextlib.asynccontextmanager
-    async def _change(self, timeout_s: float = _TRANSACTION_TIMEOUT_S) -> AsyncIterator[Connection]:
+    async def _change(
+        self,
+        timeout_s: float = _TRANSACTION_TIMEOUT_S,
+        *,
+        first_sql: str = "",
+        epoch: int | None = None,
+    ) -> AsyncIterator[Connection]:
         """A transaction that cannot commit after a newer leader's `fence` has returned."""
-        async with self._database.transaction(timeout_s) as connection:
-            await _hold_fence(connection, self._epoch)
+        fence_sql = _format_fence(self._epoch if epoch is None else epoch)
+        async with contextlib.AsyncExitStack() as stack:
+            with _convert_stale_epoch():
+                transaction = self._database.transaction(
+                    timeout_s, first_sql=f"{fence_sql}; {first_sql}"
+                )
+                connection = await stack.enter_async_context(transaction)
             yield connection
 
     @contextlib.asynccontextmanager
@@ -293,29 +316,39 @@ class BuiltinDriver:
             await connection.execute(USE_TABLES_SQL)
             yield connection
 
-    async def _change_cordon(self, sql: str, node: str, *arguments: object) -> Any:
-        """Like `_change`, for one statement. Return the single value that `sql` selects.
+    async def _wait_for_batches(self) -> None:
+        for batches in (self._starts, self._cordons, self._exchanges):
+            await batches.wait_until_idle()
 
-        Hosts share transactions. Another node locks the route clock, which precedes every host in
-        the lock order.
-        """
-        fence = f"hold_leader_fence({_FENCE_LOCK}, ${len(arguments) + 1})"
-        key = (f"SELECT ({sql}) FROM {fence}", self._epoch)
-        group = "" if self._roles.get(node) == "host" else node
-        with _convert_stale_epoch():
-            return await self._cordons.submit((*key, group), (node, arguments))
+    async def _change_cordon(self, change: CordonChange) -> Host | None:
+        """Hosts share transactions. Any other node has its own, which locks the whole ledger."""
+        other_node = None if await self._get_role(change.node) == "host" else change.node
+        return await self._cordons.submit((self._epoch, other_node), change)
 
     async def _change_cordons(
-        self, key: tuple[str, int, str], calls: list[tuple[str, tuple[object, ...]]]
-    ) -> list[Any]:
-        sql, epoch, _ = key
-        indexes = sorted(range(len(calls)), key=lambda index: calls[index][0])  # The lock order.
+        self, key: tuple[int, str | None], changes: list[CordonChange]
+    ) -> list[Host | None]:
+        epoch, are_hosts = key[0], key[1] is None
+        lock_sql = cordons.format_cordon_locks(changes, are_hosts=are_hosts)
+        names = [change.node for change in changes if change.is_cordoned]
         # Not autocommit: a statement that the network delays would undo a later change. A delayed
-        # COMMIT holds the ledger's lock, so a retry waits for its outcome.
+        # COMMIT holds the node's lock, so a retry waits for its outcome.
+        async with self._change(OPERATION_TIMEOUT_S, first_sql=lock_sql, epoch=epoch) as connection:
+            await cordons.set_cordons(connection, changes, are_hosts=are_hosts)
+            hosts = await ledger.load_hosts(connection, names) if names else []
+        hosts_by_name = {host.name: host for host in hosts}
+        return [hosts_by_name.get(change.node) for change in changes]
+
+    async def _apply_exchanges(self, epoch: int, exchanges: list[Reservation]) -> list[bool]:
+        async with self._change(epoch=epoch) as connection:
+            return await reservations.apply_reservations(connection, exchanges)
+
+    async def _explain_refusal(self, moves: Sequence[Move]) -> Literal[False]:
         async with self._database.transaction() as connection:
-            rows = await connection.fetchmany(sql, [(*calls[index][1], epoch) for index in indexes])
-        values = {index: row[0] for index, row in zip(indexes, rows, strict=True)}
-        return [values[index] for index in range(len(calls))]
+            refusals = await reservations.explain_refused_moves(connection, moves)
+        if refusals:
+            raise ReservationRefusedError(*(DestinationRefusal(*item) for item in refusals))
+        return False
 
     async def _find_drain_blocker(self, node: str) -> Blocker | None:
         role = await self._get_role(node)
@@ -354,6 +387,5 @@ def _convert_stale_epoch() -> Iterator[None]:
         raise StaleEpochError(str(error)) from None
 
 
-async def _hold_fence(connection: Connection, epoch: int) -> None:
-    with _convert_stale_epoch():
-        await connection.execute(f"SELECT hold_leader_fence({_FENCE_LOCK}, $1)", epoch)
+def _format_fence(epoch: int) -> str:
+    return f"SELECT hold_leader_fence({_FENCE_LOCK}, {epoch:d})"

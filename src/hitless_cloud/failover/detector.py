@@ -12,7 +12,8 @@ from typing import NoReturn
 
 import asyncpg
 
-from hitless.database.primary import BARRIER_CALL, Connection
+from hitless.database.connection import BaseConnection
+from hitless.database.primary import BARRIER_CALL
 from hitless.linux.files import read_secret
 from hitless.rpc.tls import create_anonymous_context
 from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
@@ -128,7 +129,7 @@ class Detector:
                     connection.terminate()
             await asyncio.sleep(_INTERVAL_S)
 
-    async def _connect(self, member: str) -> Connection:
+    async def _connect(self, member: str) -> BaseConnection:
         return await asyncpg.connect(
             host=self._config.members[member],
             port=self._config.postgres_port,
@@ -139,7 +140,7 @@ class Detector:
             timeout=self._timeout_s,
         )
 
-    async def _commit(self, connection: Connection, slot: str) -> bool:
+    async def _commit(self, connection: BaseConnection, slot: str) -> bool:
         started_at = time.monotonic()
         # Not a timeout of the query, whose cancellation would open another connection.
         timer = asyncio.get_running_loop().call_later(self._timeout_s, connection.terminate)

@@ -15,7 +15,7 @@ from typing import Any
 
 import asyncpg
 
-from hitless.database.primary import Connection
+from hitless.database.connection import BaseConnection
 from hitless.linux.files import read_secret
 from hitless_cloud.failover.archive import HistoryArchive
 from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
@@ -56,7 +56,7 @@ class Postgres:
         self._bin_directory = Path(config.bin_directory)
         self._settings = Settings(config)
         self._settings.write_access_files()
-        self._connection: Connection | None = None
+        self._connection: BaseConnection | None = None
         self._is_standby = False  # False from the request for a promotion.
         self._is_replaying = False  # It has said that it accepts no connections yet.
         self._has_only_local_log = False  # It has had no upstream since its start.
@@ -286,7 +286,7 @@ class Postgres:
             self._connection.terminate()
             self._connection = None
 
-    async def _attempt_connection(self) -> Connection | None:
+    async def _attempt_connection(self) -> BaseConnection | None:
         if self._connection is None:
             if not self._is_running():
                 raise OSError("PostgreSQL has exited; its log has the cause")

@@ -1,72 +1,95 @@
-"""Assigns hosts to pending guests. Any number of schedulers may run: they only cache."""
+"""Assigns hosts to pending guests. Schedulers take turns, so one of them places each guest."""
 
 import asyncio
 import logging
 import random
+import time
 from collections.abc import Awaitable, Callable, Mapping
 
 from hitless.database.client import Connection, Database
-from hitless.placement.model import Guest
 from hitless.protocol.service import StoredEntry
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.checks import PROBE_QUERY
 from hitless_cloud.services.service import ControlBase
 from hitless_cloud.services.store import expiry, migrations, routes, scheduling
-from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL, change_ledger
+from hitless_cloud.services.store.fleet_view import STARTING_GUESTS_SQL, FleetView, PendingGuest
+from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
+from hitless_cloud.services.store.transactions import SHARED_LOCK_SQL, LedgerChange, change_ledger
 
 RECHECK_INTERVAL_S = 1.0  # Finds freed capacity, and work whose notification was lost.
-# Lets creates accumulate into batches, and leaves the ledger's lock to others.
-_ROUND_INTERVAL_S = 0.05
+_ROUND_INTERVAL_S = 0.05  # Lets creates accumulate into batches.
+_REFRESH_INTERVAL_S = 10.0  # Bounds the changes that a create finds unloaded.
 _MAX_CONFLICT_COUNT = 3  # In one round. The next round considers the guests again.
 _PRUNE_INTERVAL_S = 10.0
 _SCHEDULER_LOCK_KEY = 0x7363686564  # "sched". It precedes the ledger's lock.
+_LOCK_SCHEDULER_SQL = f"SELECT pg_advisory_xact_lock({_SCHEDULER_LOCK_KEY})"
 _log = logging.getLogger(__name__)
 
 
 async def schedule_guests(
-    database: Database, node: str = "", view: scheduling.FleetView | None = None
+    database: Database, node: str = "", view: FleetView | None = None
 ) -> None:
-    """Consider each pending guest. The lock covers only the hosts that were chosen before it."""
-    if not (await database.fetch(scheduling.HAS_WORK_SQL))[0][0]:
-        return
-    view, after_key, conflict_count = view or scheduling.FleetView(), 0, 0
+    """Consider each pending guest, and do the work that no agent's report has triggered."""
+    view = view or FleetView(database)
+    [work] = await database.fetch(scheduling.DUE_WORK_SQL)
+    if work["has_deleted_resources"]:
+        await view.refresh_hosts()
+
+        async def release_resources(change: LedgerChange) -> None:
+            hosts = await view.sample_responsive_hosts(change.connection)
+            await scheduling.release_deleted_resources(change, hosts)
+
+        await _apply_change(database, release_resources)
+    if work["has_due_migrations"]:
+        await _apply_change(database, migrations.advance_due_migrations)
+    has_placed_guests = work["has_pending_guests"] and await _place_pending_guests(
+        database, node, view
+    )
+    if work["has_routed_guests"] or has_placed_guests:  # There may be no network node to wait for.
+        await _apply_change(database, routes.mark_routed_guests)
+
+
+async def _apply_change(
+    database: Database, apply: Callable[[LedgerChange], Awaitable[None]]
+) -> None:
+    async with (
+        database.transaction(first_sql=SHARED_LOCK_SQL) as connection,
+        change_ledger(connection, lock_sql="") as change,
+    ):
+        await apply(change)
+
+
+async def _place_pending_guests(database: Database, node: str, view: FleetView) -> bool:
+    """Return whether any guest had a proposal."""
+    after_key, conflict_count, has_proposed = 0, 0, False
+    await view.refresh_hosts()  # The bulk of the changes, before other schedulers have to wait.
     while True:
-        async with database.transaction() as connection:
-            await view.refresh_responsive_hosts(connection)
-            pending = await scheduling.list_pending_guests(connection, after_key, node)
-            capacity = await view.load_capacity(connection, pending) if pending else None
-        proposals = view.propose_hosts(capacity, pending) if capacity else {}
-        async with database.transaction() as connection:
-            is_accepted = await _commit_round(connection, proposals, view.responsive_hosts)
+        async with database.transaction(first_sql=_LOCK_SCHEDULER_SQL) as connection:
+            if not (pending := await scheduling.list_pending_guests(connection, after_key, node)):
+                return has_proposed
+            await view.refresh_hosts()
+            proposal_count, is_accepted = await _place_batch(connection, view, pending)
+        has_proposed |= proposal_count > 0
         if not is_accepted and conflict_count < _MAX_CONFLICT_COUNT:
             conflict_count += 1
         elif len(pending) == scheduling.BATCH_SIZE:
             after_key = pending[-1].key
         else:
-            return
+            return has_proposed
 
 
-async def _commit_round(
-    connection: Connection, proposals: Mapping[Guest, str], responsive_hosts: list[str]
-) -> bool:
-    """Return False if the ledger refused some proposal.
-
-    Every scheduler finds the same work. They take turns, so that only one takes the ledger's lock.
-    """
-    await connection.execute(f"SELECT pg_advisory_xact_lock({_SCHEDULER_LOCK_KEY})")
-    [(has_placements, needs_cleanup, has_routed_guests)] = await connection.fetch(
-        scheduling.REMAINING_WORK_SQL, [guest.guest_id for guest in proposals]
-    )
-    if not (has_placements or needs_cleanup or has_routed_guests):
-        return True
-    async with change_ledger(connection) as change:
-        is_accepted = await scheduling.place_guests(change, proposals)
-        if needs_cleanup:
-            await scheduling.release_deleted_resources(change, responsive_hosts)
-        if has_routed_guests:
-            await routes.mark_routed_guests(change)
-            await migrations.complete_confirmed_migrations(change)
-    return is_accepted
+async def _place_batch(
+    connection: Connection, view: FleetView, pending: list[PendingGuest]
+) -> tuple[int, bool]:
+    """Return the number of proposals, and False if some proposal was refused."""
+    proposals = await view.propose_hosts(connection, pending)
+    pinned_ids = {item.guest.guest_id for item in pending if item.requested_host}
+    chosen = {guest: host for guest, host in proposals.items() if guest.guest_id not in pinned_ids}
+    unresponsive = await view.find_unresponsive_hosts(connection, set(chosen.values()))
+    proposals = {
+        guest: host for guest, host in proposals.items() if chosen.get(guest) not in unresponsive
+    }
+    return len(proposals), await scheduling.place_guests(connection, proposals) and not unresponsive
 
 
 async def _repeat_periodically(action: Callable[[], Awaitable[None]], interval_s: float) -> None:
@@ -82,7 +105,7 @@ async def _repeat_periodically(action: Callable[[], Awaitable[None]], interval_s
 
 class Scheduler(ControlBase):
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
-        self._view = scheduling.FleetView()
+        self._view = FleetView(self.database)
         self.tasks.spawn(self._schedule_forever())
         pruner = expiry.KeyPruner(self.database)
         self.tasks.spawn(_repeat_periodically(pruner.prune_keys, _PRUNE_INTERVAL_S))
@@ -98,9 +121,13 @@ class Scheduler(ControlBase):
     async def _schedule_forever(self) -> None:
         work_arrived = asyncio.Event()
         self.database.listen(SCHEDULER_CHANNEL, lambda _: work_arrived.set())
+        next_refresh_time = 0.0
         while True:
             work_arrived.clear()
             try:
+                if time.monotonic() >= next_refresh_time:
+                    await self._view.refresh_hosts()
+                    next_refresh_time = time.monotonic() + _REFRESH_INTERVAL_S
                 await schedule_guests(self.database, self.context.node, self._view)
             except ConnectionError as error:
                 _log.warning("scheduling is delayed: %s", error)
@@ -113,4 +140,4 @@ class Scheduler(ControlBase):
         await self.database.execute(expiry.CORRECT_TIMES_SQL)
 
     async def _find_slow_starts(self) -> None:
-        self._view.record_starting_guests(await self.database.fetch(scheduling.STARTING_GUESTS_SQL))
+        self._view.record_starting_guests(await self.database.fetch(STARTING_GUESTS_SQL))

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hitless.database.client import Database
 from hitless_cloud.compat.membership import NodeDescription
 from hitless_cloud.deployment import ports
-from hitless_cloud.services.store import ledger
+from hitless_cloud.services.store.transactions import change_ledger
 from hitless_lab import description as constants
 from hitless_lab.description import LabDescription, LabError
 from hitless_lab.hollow.host import Shard
@@ -175,7 +175,7 @@ async def _insert_guests(database: Database, lab: LabDescription, layout: Layout
         async with database.transaction(_SETUP_TIMEOUT_S) as connection:
             await connection.execute("SET LOCAL lock_timeout = 0")
             rows = await connection.fetch(_INSERT_GUESTS_SQL, plans, storage, rule)
-            async with ledger.change_ledger(connection) as change:
-                await ledger.update_routes(change, [row["id"] for row in rows])
+            async with change_ledger(connection) as change:
+                change.routed_guest_ids.update(row["id"] for row in rows)
                 change.notified_hosts.update(row["host"] for row in rows)
     await database.execute("ANALYZE (SKIP_LOCKED)", timeout_s=_SETUP_TIMEOUT_S)

@@ -22,6 +22,7 @@ from hitless_cloud.services.api.resources import (
     Tenant,
     TenantUpdate,
 )
+from hitless_cloud.services.store.transactions import SUPPRESS_NOTIFY_CALL
 
 _HEALTHY = '{"status":"ok"}'
 _PUT_TENANT_SQL = f"""result AS (
@@ -38,7 +39,7 @@ g AS (
 ), result AS (
     SELECT {render_json("id, migratable, handoff")} AS body,
            advance_revisions(NULL, ARRAY[host, spare_host])
-    FROM g
+    FROM g, {SUPPRESS_NOTIFY_CALL}
 )"""
 
 
@@ -72,7 +73,7 @@ async def update_guest(call: Call) -> str:
     """Pin or unpin a guest, or allow or forbid its handoff. A move that has started goes on."""
     fields = (call.body.migratable, call.body.handoff)
     values = [None if value is msgspec.UNSET else value for value in fields]
-    return await call.write(_UPDATE_MOBILITY_SQL, call.resource_id, *values)
+    return await call.write_guest(_UPDATE_MOBILITY_SQL, call.resource_id, *values)
 
 
 async def list_guests(call: Call) -> str:

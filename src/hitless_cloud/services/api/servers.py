@@ -1,7 +1,5 @@
 """Servers and their security rules, read and written in the row format of the cap."""
 
-import asyncio
-import contextlib
 import random
 import uuid
 from collections.abc import Mapping, Sequence
@@ -30,11 +28,11 @@ from hitless_cloud.services.store.history import (
     build_continuity_sql,
 )
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
+from hitless_cloud.services.store.transactions import SUPPRESS_NOTIFY_CALL
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 LIVE_SERVERS = "tenant = $1 AND deleted_at IS NULL"
 _DEFAULT_VOLUME_SIZE_GB = 1
-_NOTIFY_INTERVAL_S = 0.05
 
 # After a switchover, packets pass the source's rules until every network node has the new route.
 # `host` shows the switchover, since a locked guest's row can be newer than the snapshot.
@@ -82,7 +80,10 @@ s AS (UPDATE servers SET deleted_at = now() WHERE {LIVE_SERVERS} AND id = $2 RET
 g AS (
     UPDATE guests SET deleted = true WHERE {_LIVE_GUEST} AND (SELECT count(*) FROM s) >= 0
     RETURNING host, spare_host
-), result AS (SELECT '' AS body, advance_revisions(ARRAY[host, spare_host], NULL) FROM g)"""
+), result AS (
+    SELECT '' AS body, advance_revisions(ARRAY[host, spare_host], NULL)
+    FROM g, {SUPPRESS_NOTIFY_CALL}
+)"""
 
 _GET_RULES_SQL = f"SELECT {render_json(_RULE_COLUMNS)} FROM guests WHERE {_LIVE_GUEST}"
 _REPLACE_RULES_SQL = f"""
@@ -91,7 +92,7 @@ g AS (
     WHERE {_LIVE_GUEST} AND {build_continuity_sql("$4")} RETURNING *
 ), result AS (
     SELECT {render_json(_RULE_COLUMNS)} AS body, advance_revisions(ARRAY[host, spare_host], NULL)
-    FROM g
+    FROM g, {SUPPRESS_NOTIFY_CALL}
 )"""
 
 # One server at a time, so that it reads no rules beyond the page: its lock on `servers` must end
@@ -161,7 +162,6 @@ class Servers:
         self._statements = {cap: _Statements(item) for cap, item in row_formats.items()}
         self._network = network
         self._storage_addresses = storage_addresses
-        self._created = asyncio.Event()
 
     def list_operations(self) -> list[ApiOperation]:
         server, page = resources.Server, resources.Page[resources.Server]
@@ -206,15 +206,6 @@ class Servers:
         update_sql = render_write(statements.update, len(arguments))
         await database.warm_up_statement(update_sql, "", *arguments, "", b"")
 
-    async def notify_schedulers(self, database: Database) -> None:
-        """Transactions with a NOTIFY commit one at a time, so creates share a separate one."""
-        while True:
-            await self._created.wait()
-            self._created.clear()
-            with contextlib.suppress(ConnectionError):  # Schedulers also poll.
-                await database.execute("SELECT pg_notify($1, '')", SCHEDULER_CHANNEL)
-            await asyncio.sleep(_NOTIFY_INTERVAL_S)
-
     async def get_server(self, call: Call) -> str:
         """Get a server."""
         return await call.read_resource(self._statements[call.cap].get)
@@ -239,7 +230,7 @@ class Servers:
     async def replace_rules(self, call: Call) -> str:
         """Replace all security rules of a server."""
         rules = msgspec.json.encode(call.body.rules).decode()
-        return await call.write(
+        return await call.write_guest(
             _REPLACE_RULES_SQL,
             *(call.resource_id, rules, self._history.seen_tick),
             explain_refusal=_explain_refused_update,
@@ -261,7 +252,7 @@ class Servers:
             *(self._network.private_network, self._network.floating_network),
             explain_refusal=_explain_refused_creation,
         )
-        self._created.set()
+        call.database.notify(SCHEDULER_CHANNEL)
         return body
 
 
@@ -290,7 +281,7 @@ async def _explain_refused_creation(call: Call) -> ApiError:
 
 async def delete_server(call: Call) -> str:
     """Delete a server."""
-    return await call.write(_DELETE_SQL, call.resource_id)
+    return await call.write_guest(_DELETE_SQL, call.resource_id)
 
 
 async def get_rules(call: Call) -> str:

@@ -58,7 +58,6 @@ class Api(ControlBase):
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         gc.freeze()  # Keeps the imported modules out of full collections, which stall requests.
-        self.tasks.spawn(self._servers.notify_schedulers(self.database))
         self.tasks.spawn(self._drain.follow_cordon())
         self.tasks.spawn(self._quota.follow_usage())
         self._server.start(adopt_listener(self.context, stored, self.control.api_listen))

@@ -12,13 +12,7 @@ from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.messages import Acknowledgement, HostState, PortState, RouteState
 from hitless_cloud.services.store import desired_state, unlisted_guests, unverified_volumes
-from hitless_cloud.services.store.group_commit import GroupCommitter
-from hitless_cloud.services.store.reports import (
-    Report,
-    ReportBatch,
-    is_already_recorded,
-    record_reports,
-)
+from hitless_cloud.services.store.reports import Report, ReportRecorder, is_already_recorded
 
 
 def _authorize_node(peer: Peer, role: str) -> str:
@@ -32,7 +26,7 @@ class AgentRequests:
         self._database = database
         self._network = network
         self._tracker = RevisionTracker(database, network.private_network)
-        self._reports = GroupCommitter(database.transaction, ReportBatch, record_reports)
+        self._reports = ReportRecorder(database)
         self._sent_ports = weakref.WeakKeyDictionary[Peer, PortState]()
         tasks.spawn(self._tracker.follow_revisions())
         self.handlers: RequestHandlers = {
@@ -88,7 +82,7 @@ class AgentRequests:
                     return Acknowledgement()
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
-        await self._reports.commit_change(lambda batch: batch.add_report(node, report))
+        await self._reports.record_report(node, report)
         return Acknowledgement()
 
     async def _record_unlisted(self, host: str, report: messages.ReportGuests) -> None:

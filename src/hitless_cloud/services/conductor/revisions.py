@@ -8,7 +8,7 @@ import time
 from hitless.database.client import Database
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless_cloud.services.store import desired_state, history
-from hitless_cloud.services.store.ledger import DESIRED_STATE_CHANNEL
+from hitless_cloud.services.store.transactions import DESIRED_STATE_CHANNEL
 
 RECHECK_INTERVAL_S = 1.0
 _MIN_REBASE_INTERVAL_S = 60.0  # For the requests of one topic, whose revisions may be false.

@@ -3,18 +3,24 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
-from typing import Generic, TypeVar
+from typing import Generic, Protocol, TypeVar
 
 from hitless.database.client import Connection
-from hitless_cloud.services.store.ledger import LedgerChange, change_ledger
+from hitless_cloud.services.store.transactions import SHARED_LOCK_SQL, LedgerChange, change_ledger
 
 BatchT = TypeVar("BatchT")
 
 
+class BeginTransaction(Protocol):
+    def __call__(self, *, first_sql: str) -> contextlib.AbstractAsyncContextManager[Connection]: ...
+
+
 class GroupCommitter(Generic[BatchT]):
+    """Runs one batch at a time. `apply_batch` shares the ledger's lock, and locks its own rows."""
+
     def __init__(
         self,
-        begin_transaction: Callable[[], contextlib.AbstractAsyncContextManager[Connection]],
+        begin_transaction: BeginTransaction,
         create_batch: Callable[[], BatchT],
         apply_batch: Callable[[LedgerChange, BatchT], Awaitable[None]],
     ) -> None:
@@ -43,8 +49,9 @@ class GroupCommitter(Generic[BatchT]):
     async def _commit_batch(self, batch: BatchT) -> None:
         async with self._commit_lock, contextlib.AsyncExitStack() as stack:
             try:
-                connection = await stack.enter_async_context(self._begin_transaction())
-                change = await stack.enter_async_context(change_ledger(connection))
+                transaction = self._begin_transaction(first_sql=SHARED_LOCK_SQL)
+                connection = await stack.enter_async_context(transaction)
             finally:
-                self._open_batch = None  # Only now: under load, most time is spent on the lock.
-            await self._apply_batch(change, batch)
+                self._open_batch = None  # Changes that arrive during BEGIN still join this batch.
+            async with change_ledger(connection, lock_sql="") as change:
+                await self._apply_batch(change, batch)

@@ -22,8 +22,8 @@ from hitless_cloud.compat import cap
 from hitless_cloud.compat.registry import VERSION_CHANNEL
 from hitless_cloud.services.messages import REVISION_STEP
 from hitless_cloud.services.store import unverified_exits, unverified_volumes
-from hitless_cloud.services.store.ledger import change_ledger
-from hitless_cloud.services.store.migrations import UNROUTED
+from hitless_cloud.services.store.migration_state import UNROUTED
+from hitless_cloud.services.store.transactions import change_ledger
 
 CHECK_INTERVAL_S = 1.0
 RECOVERY_S = 10.0  # While every host is reachable.
@@ -36,7 +36,12 @@ _HISTORY_LOCK_KEY = 0x6869_7374  # "hist"
 _log = logging.getLogger(__name__)
 
 # A logical restore changes the identity. A physical one shows only in the counters.
-_IDENTITY = "(SELECT system_identifier FROM pg_control_system()) || '/' || 'routes'::regclass::oid"
+# pg_control_system() reads a file under a lock, so each session keeps its result in a setting.
+_IDENTITY = """coalesce(
+    nullif(current_setting('hitless.system_identifier', true), ''),
+    (SELECT set_config('hitless.system_identifier', system_identifier::text, false)
+     FROM pg_control_system())
+) || '/' || 'routes'::regclass::oid"""
 _CREATE_TABLE_SQL = f"""
 SELECT pg_advisory_xact_lock({_HISTORY_LOCK_KEY});
 CREATE TABLE IF NOT EXISTS database_history (

@@ -1,25 +1,22 @@
 """The capacity ledger: which guest claims memory on which host.
 
-A claim is a guest's row, so no counter can drift from it. Every transaction that changes a claim, a
-cordon, a route or a migration holds the ledger's lock: through `change_ledger`, or the SQL function
-`set_cordon`.
+A claim is a guest's row, so no counter can drift from it. `transactions.py` has the locks under
+which a claim, a cordon, a route or a migration changes.
 """
 
-import contextlib
-import dataclasses
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
+import asyncpg
 import msgspec
+from msgspec.structs import replace
 
 from hitless.database.client import Connection
 from hitless.placement import rules
 from hitless.placement.model import Guest, Host
 from hitless_cloud.services import limits
+from hitless_cloud.services.store.transactions import LedgerChange
 
-LEDGER_CHANNEL = "ledger_changed"
-DESIRED_STATE_CHANNEL = "desired_state_changed"
 SCHEDULER_CHANNEL = "scheduler_work"
-LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
 
 # The pool of a probe guest of the driver. A suffix names the node whose scheduler must place it.
 PROBE_POOL_PREFIX = "probe:"
@@ -91,23 +88,12 @@ SELECT ARRAY(
     INTERSECT SELECT name FROM nodes WHERE role = 'host' AND NOT removed)"""
 _HOST_COMPONENTS = ["compute_agent", "network_agent", "storage_agent", "hypervisor"]
 
-_UPDATE_ROUTES_SQL = """
-WITH clock AS (UPDATE route_clock SET revision = revision + 1 RETURNING revision),
-written AS (
-    INSERT INTO routes (address, floating_address, host, revision)
-    SELECT address, floating_address, CASE WHEN NOT $2 THEN host END, revision
-    FROM guests, clock WHERE id = ANY ($1)
-    ON CONFLICT (address) DO UPDATE
-    SET floating_address = excluded.floating_address, host = excluded.host,
-        revision = excluded.revision
-)
-SELECT revision, pg_notify($3, '') FROM clock"""
-
 UNLISTED_TENANT = "hitless:unlisted"  # The API creates no tenant whose name has a colon.
 # An unlisted guest may have taken its volume from a server that the lost commits had deleted.
 _DELETE_GUESTS_SQL = f"""
 WITH removed AS (
-    DELETE FROM guests WHERE id = ANY ($1) RETURNING id, tenant, volume_id, host, spare_host
+    DELETE FROM guests WHERE id = ANY ($1)
+    RETURNING id, tenant, volume_id, host, spare_host, address, floating_address
 ), detached AS (
     UPDATE volumes SET deleted = delete_with_server,
         server_id = CASE WHEN removed.tenant = '{UNLISTED_TENANT}' THEN (
@@ -119,36 +105,9 @@ WITH removed AS (
                           source_finished = true, destination_finished = true, finished = true
     FROM removed WHERE guest_id = removed.id AND NOT finished
 )
-SELECT host, spare_host FROM removed"""
+SELECT host, spare_host, address, floating_address FROM removed"""
 
 _host_decoder = msgspec.json.Decoder(Host)
-
-
-@dataclasses.dataclass
-class LedgerChange:
-    """A locked transaction, and the hosts whose revisions advance at its end."""
-
-    connection: Connection
-    notified_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Desired state.
-    changed_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Only the ledger.
-
-
-@contextlib.asynccontextmanager
-async def change_ledger(connection: Connection) -> AsyncIterator[LedgerChange]:
-    """Lock the ledger until the caller's transaction ends.
-
-    Revisions advance last. The API locks a guest and then its host without this lock, so locking
-    a host any earlier could deadlock with it.
-    """
-    await connection.execute(f"SELECT pg_advisory_xact_lock({LEDGER_LOCK_KEY})")
-    change = LedgerChange(connection)
-    yield change
-    if change.notified_hosts or change.changed_hosts:
-        await connection.execute(
-            "SELECT advance_revisions($1, $2)",
-            list(change.notified_hosts),
-            list(change.changed_hosts),
-        )
 
 
 async def load_hosts(
@@ -158,7 +117,11 @@ async def load_hosts(
 ) -> list[Host]:
     """Return the hosts in `names`, listing only the guests in `group_ids`. None means all."""
     arguments = [None if items is None else list(items) for items in (names, group_ids)]
-    return [_host_decoder.decode(row[0]) for row in await connection.fetch(HOSTS_SQL, *arguments)]
+    return decode_hosts(await connection.fetch(HOSTS_SQL, *arguments))
+
+
+def decode_hosts(rows: Iterable[asyncpg.Record]) -> list[Host]:
+    return [_host_decoder.decode(row[0]) for row in rows]
 
 
 async def count_free_slots(connection: Connection, names: Iterable[str]) -> dict[str, int]:
@@ -185,32 +148,56 @@ async def list_responsive_hosts(
 class Capacity:
     """Applies the placement rules to a series of claims that are not committed yet."""
 
-    def __init__(self, hosts: Sequence[Host], free_slots: Mapping[str, int]) -> None:
-        self._free_slots = dict(free_slots)
+    def __init__(self, hosts: Iterable[Host], free_slots: Mapping[str, int]) -> None:
         self.hosts = {host.name: host for host in hosts}
-        self._free_mib = {host.name: rules.get_free_mib(host) for host in hosts}
+        self.free_slots = dict(free_slots)
 
-    def claim_best_host(self, guest: Guest, host_names: Collection[str]) -> str | None:
-        """Claim the best of `host_names` that may take `guest`, and return its name."""
+    def copy(self) -> "Capacity":
+        return Capacity(self.hosts.values(), self.free_slots)
+
+    def claim_host(self, guest: Guest, name: str) -> bool:
+        """Claim the host `name`, and return True, if it may take `guest`."""
+        host = self.hosts.get(name)
         occupied = rules.find_occupied_domains(guest, self.hosts.values())
-        needs_slot = guest.memory_mib > 0  # A probe guest claims nothing.
-        candidates = [
-            host
-            for name in host_names
-            if (host := self.hosts.get(name))
-            and (self._free_slots.get(name, 0) > 0 or not needs_slot)
-            and not rules.find_refusal(guest, host, self._free_mib[name], occupied)
-        ]
-        if not candidates:
-            return None
-        best = min(
-            candidates, key=lambda host: rules.rank_destination(host, self._free_mib[host.name])
-        )
-        self._free_mib[best.name] -= guest.memory_mib
-        self._free_slots[best.name] -= needs_slot
-        if guest.group_id:
-            self.hosts[best.name] = msgspec.structs.replace(best, incoming=(*best.incoming, guest))
-        return best.name
+        if host is None or not can_take_guest(host, self.free_slots.get(name, 0), guest, occupied):
+            return False
+        self.free_slots[name] -= needs_slot(guest)
+        self.hosts[name] = add_claim(host, guest)
+        return True
+
+    def release_claim(self, guest: Guest, name: str) -> None:
+        """Remove the reservation of `guest` from the host `name`, if that host is loaded."""
+        if host := self.hosts.get(name):
+            incoming = tuple(item for item in host.incoming if item.guest_id != guest.guest_id)
+            claimed_mib = host.claimed_mib - guest.memory_mib
+            self.hosts[name] = replace(host, claimed_mib=claimed_mib, incoming=incoming)
+            self.free_slots[name] = self.free_slots.get(name, 0) + 1
+
+
+def needs_slot(guest: Guest) -> bool:
+    return guest.memory_mib > 0  # A probe guest claims nothing.
+
+
+def can_take_guest(
+    host: Host, free_slot_count: int, guest: Guest, occupied_domains: Collection[str]
+) -> bool:
+    has_slot = free_slot_count > 0 or not needs_slot(guest)
+    free_mib = rules.get_free_mib(host)
+    return has_slot and not rules.find_refusal(guest, host, free_mib, occupied_domains)
+
+
+def add_claim(host: Host, guest: Guest) -> Host:
+    """Return `host` with a claim for `guest`, which it lists only as a member of a group."""
+    incoming = (*host.incoming, guest) if guest.group_id else host.incoming
+    return replace(host, claimed_mib=host.claimed_mib + guest.memory_mib, incoming=incoming)
+
+
+async def load_capacity(
+    connection: Connection, guests: Collection[Guest], host_names: Collection[str]
+) -> Capacity:
+    """The result stays valid while the claim locks of `host_names` and of the groups are held."""
+    hosts = await load_relevant_hosts(connection, guests, host_names)
+    return Capacity(hosts, await count_free_slots(connection, host_names))
 
 
 async def load_relevant_hosts(
@@ -223,20 +210,9 @@ async def load_relevant_hosts(
     return await load_hosts(connection, names, group_ids) if names else []
 
 
-async def update_routes(
-    change: LedgerChange, guest_ids: Sequence[object], *, withdraw: bool = False
-) -> int:
-    """Route each guest to its host, or nowhere with `withdraw`, and return the route revision."""
-    revision: int = await change.connection.fetchval(
-        _UPDATE_ROUTES_SQL, guest_ids, withdraw, DESIRED_STATE_CHANNEL
-    )
-    return revision
-
-
 async def delete_guests(change: LedgerChange, guest_ids: Sequence[object]) -> None:
-    """Release the claims, routes and volumes of guests that are known to run nowhere."""
-    if guest_ids:
-        await update_routes(change, guest_ids, withdraw=True)
-        for row in await change.connection.fetch(_DELETE_GUESTS_SQL, guest_ids):
-            change.notified_hosts.add(row["host"])
-            change.changed_hosts.add(row["spare_host"])
+    """Release the claims, routes and volumes of locked guests that are known to run nowhere."""
+    for row in await change.connection.fetch(_DELETE_GUESTS_SQL, guest_ids) if guest_ids else ():
+        change.notified_hosts.add(row["host"])
+        change.changed_hosts.add(row["spare_host"])
+        change.withdrawn_addresses[row["address"]] = row["floating_address"]

@@ -4,13 +4,18 @@ from collections.abc import Collection
 
 from hitless.database.client import Connection
 from hitless_cloud.services.store import ledger
-from hitless_cloud.services.store.ledger import PROBE_POOL_PREFIX, change_ledger
-from hitless_cloud.services.store.routes import build_confirmation_sql
+from hitless_cloud.services.store.ledger import PROBE_POOL_PREFIX
+from hitless_cloud.services.store.routes import CONFIRMED_REVISION_SQL
+from hitless_cloud.services.store.transactions import (
+    SHARED_LOCK_SQL,
+    change_ledger,
+    format_claim_locks,
+)
 
 PROBE_TENANT = "hitless:probe"  # The API accepts no tenant or pool whose name has a colon.
 
 IS_ROUTED_SQL = f"""
-SELECT {build_confirmation_sql("routes.revision")} FROM routes
+SELECT revision <= {CONFIRMED_REVISION_SQL} FROM routes
 WHERE address = (SELECT address FROM guests WHERE id = $1)"""
 
 _PLACE_SQL = """
@@ -25,7 +30,9 @@ _DELETE_SQL = """
 WITH s AS (
     UPDATE servers SET deleted_at = now()
     WHERE tenant = $1 AND deleted_at IS NULL AND ($2::uuid[] IS NULL OR id = ANY ($2)) RETURNING id)
-UPDATE guests SET deleted = true FROM s WHERE guests.id = s.id RETURNING host"""
+UPDATE guests SET deleted = true WHERE id = ANY (ARRAY(
+    SELECT id FROM guests WHERE id = ANY (ARRAY(TABLE s)) ORDER BY id FOR NO KEY UPDATE))
+RETURNING host"""
 
 _DELETE_VOLUMES_SQL = """
 UPDATE volumes SET deleted = true WHERE tenant = $1 AND NOT deleted AND server_id IS NULL"""
@@ -54,26 +61,24 @@ async def request_placement(
     connection: Connection, guest_id: str, host: str, scheduler: str
 ) -> None:
     """Have the scheduler of the control node `scheduler`, and no other, place the guest."""
-    await connection.execute(
-        "UPDATE guests SET requested_host = $2, pool = $3 WHERE id = $1"
-        " RETURNING pg_notify($4, '')",
-        *(guest_id, host, PROBE_POOL_PREFIX + scheduler, ledger.SCHEDULER_CHANNEL),
-    )
+    sql = "UPDATE guests SET requested_host = $2, pool = $3 WHERE id = $1"
+    await connection.execute(sql, guest_id, host, PROBE_POOL_PREFIX + scheduler)
+    connection.commit_notifications.append((ledger.SCHEDULER_CHANNEL, [""]))
 
 
 async def place_guest(connection: Connection, guest_id: str, host: str) -> bool:
     """Place it without a scheduler. Return False if it is not pending, or `host` is cordoned."""
-    async with change_ledger(connection) as change:
+    async with change_ledger(connection, format_claim_locks([host], [guest_id])) as change:
         if not await connection.fetch(_PLACE_SQL, guest_id, host, PROBE_POOL_PREFIX):
             return False
-        await ledger.update_routes(change, [guest_id])
+        change.routed_guest_ids.add(guest_id)
         change.notified_hosts.add(host)
         return True
 
 
 async def delete_guests(connection: Connection, guest_ids: Collection[str] | None) -> None:
     """Delete those of the probe tenant, or with None all of them, even while no API works."""
-    async with change_ledger(connection) as change:
+    async with change_ledger(connection, SHARED_LOCK_SQL) as change:
         ids = None if guest_ids is None else list(guest_ids)
         rows = await connection.fetch(_DELETE_SQL, PROBE_TENANT, ids)
         change.notified_hosts.update(row["host"] for row in rows)

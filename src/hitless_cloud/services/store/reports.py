@@ -1,12 +1,13 @@
 """Records agents' reports, many in one transaction. A host can change only its own guests."""
 
+import asyncio
 import dataclasses
 import uuid
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import asyncpg
 
-from hitless.database.client import Database
+from hitless.database.client import BARRIER_CALL, Database
 from hitless_cloud.services.messages import (
     EventKind,
     GuestReport,
@@ -16,7 +17,8 @@ from hitless_cloud.services.messages import (
     ReportRoutes,
 )
 from hitless_cloud.services.store import history, ledger, migrations, routes, unverified_exits
-from hitless_cloud.services.store.ledger import LedgerChange
+from hitless_cloud.services.store.group_commit import GroupCommitter
+from hitless_cloud.services.store.transactions import LedgerChange, lock_guests
 
 # A report can arrive after a later one, so a state only advances. `_record_exits` ends a
 # running guest.
@@ -50,8 +52,11 @@ WHERE deleted AND NOT EXISTS (
     SELECT FROM migrations WHERE id = g.migration_id AND phase <> 'reserved')"""
 
 _ERASED_VOLUMES_SQL = """
-DELETE FROM volumes v USING unnest($1::text[], $2::uuid[]) r (host, id)
-WHERE v.id = r.id AND erasing_host = r.host RETURNING r.host"""
+DELETE FROM volumes WHERE id = ANY (ARRAY(
+    SELECT id FROM volumes JOIN unnest($1::text[], $2::uuid[]) r (erasing_host, id)
+        USING (erasing_host, id)
+    ORDER BY id FOR UPDATE OF volumes))
+RETURNING erasing_host"""
 
 _APPLIED_RULES_SQL = """
 UPDATE guests g SET
@@ -65,15 +70,16 @@ FROM (
 ) r (id, on_host, on_spare_host)
 WHERE g.id = r.id
   AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)
-RETURNING g.migration_id"""
+RETURNING (SELECT id FROM migrations WHERE id = g.migration_id AND phase = 'switched')"""
 
-_APPLIED_ROUTES_SQL = """
-UPDATE node_state SET applied_route_revision = r.revision FROM (
-    SELECT node, max(revision) FROM unnest($1::text[], $2::bigint[]) r (node, revision)
-    WHERE revision <= (SELECT revision FROM route_clock) GROUP BY node
-) r (node, revision)
-WHERE name = r.node AND applied_route_revision < r.revision
-RETURNING CASE WHEN drain_route_revision IS NOT NULL THEN name END"""
+# It needs no lock, as the revision only advances. It returns whether guests and migrations may wait
+# for a route. Those that this report confirms have committed before the node saw their route.
+_APPLIED_ROUTES_SQL = f"""
+WITH recorded AS (
+    UPDATE node_state SET applied_route_revision = $2
+    WHERE name = $1 AND applied_route_revision < $2 AND $2 <= (SELECT revision FROM route_clock))
+SELECT EXISTS (SELECT FROM guests WHERE unrouted_since IS NOT NULL),
+    EXISTS (SELECT FROM migrations WHERE NOT finished AND phase = 'switched'), {BARRIER_CALL}"""
 
 _CHANGES_GUESTS_SQL = """
 SELECT FROM guests g
@@ -96,7 +102,6 @@ class ReportBatch:
     migrations: list[tuple[str, MigrationReport, bool]] = dataclasses.field(default_factory=list)
     erased_volumes: list[tuple[str, uuid.UUID]] = dataclasses.field(default_factory=list)
     applied_rules: list[tuple[str, uuid.UUID, int]] = dataclasses.field(default_factory=list)
-    applied_routes: list[tuple[str, int]] = dataclasses.field(default_factory=list)
 
     def add_report(self, node: str, report: Report) -> None:
         """Raises ValueError, and adds nothing, for a report that could fail the whole batch."""
@@ -124,7 +129,7 @@ class ReportBatch:
                     for guest_id, revision in report.applied_rules_revisions.items()
                 ]
             case ReportRoutes():
-                self.applied_routes.append((node, _check_revision(report.applied_revision)))
+                _check_revision(report.applied_revision)
 
     def list_events(self, *kinds: EventKind) -> list[tuple[str, uuid.UUID]]:
         """Return the host and the guest's ID of each event of `kinds`."""
@@ -148,14 +153,14 @@ def _parse_guest_id(report: GuestReport) -> uuid.UUID:
 
 
 async def is_already_recorded(database: Database, node: str, report: Report) -> bool:
-    """Recognize a restarted agent's first report without the ledger's lock, which uncordons need.
+    """Recognize a restarted agent's first report without a transaction or a lock.
 
     Raises ValueError for an invalid `report`.
     """
     batch = ReportBatch()
     batch.add_report(node, report)
     if batch == ReportBatch():
-        return True
+        return not isinstance(report, ReportRoutes)
     rows: list[tuple[object, ...]]
     if batch.applied_rules:
         sql, rows = _CHANGES_RULES_SQL, [row[1:] for row in batch.applied_rules]
@@ -174,28 +179,64 @@ async def is_already_recorded(database: Database, node: str, report: Report) -> 
     return not await database.fetch(sql, node, *map(list, zip(*rows, strict=True)))
 
 
-async def record_reports(change: LedgerChange, batch: ReportBatch) -> None:
+class ReportRecorder:
+    """Reports of one type that arrive during a commit share the next transaction."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+        begin = database.transaction
+        self._guests = GroupCommitter(begin, ReportBatch, _record_batch)
+        self._ports = GroupCommitter(begin, ReportBatch, _record_batch)
+        # These start after a route report's commit, so the last of several reports sees them all.
+        self._route_waiters = (
+            GroupCommitter(begin, object, lambda change, _: routes.mark_routed_guests(change)),
+            GroupCommitter(
+                begin, object, lambda change, _: migrations.advance_due_migrations(change)
+            ),
+        )
+
+    async def record_report(self, node: str, report: Report) -> None:
+        if isinstance(report, ReportRoutes):
+            await self._record_routes(node, report.applied_revision)
+        else:
+            committer = self._ports if isinstance(report, ReportPorts) else self._guests
+            await committer.commit_change(lambda batch: batch.add_report(node, report))
+
+    async def _record_routes(self, node: str, revision: int) -> None:
+        [row] = await self._database.execute_with_barrier(_APPLIED_ROUTES_SQL, node, revision)
+        due = (committer for index, committer in enumerate(self._route_waiters) if row[index])
+        await asyncio.gather(*(committer.commit_change(lambda _: None) for committer in due))
+
+
+async def _record_batch(change: LedgerChange, batch: ReportBatch) -> None:
+    guest_ids = {key[1] for key in (*batch.guests, *batch.events, *batch.applied_rules)}
+    stored = {row["id"]: row for row in await lock_guests(change, guest_ids)}
     rule_rows = await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
-    await _record_guests(change, batch)
+    if switched_ids := [row[0] for row in rule_rows if row[0]]:
+        async with migrations.edit_migrations(change, switched_ids):
+            pass  # Their routes may have waited for these rules.
+    await _record_guests(change, batch, stored)
     await _record_exits(change, batch)
     await _record_failed_starts(change, batch)
-    if batch.migrations:
-        await migrations.apply_reports(change, batch.migrations)
+    migration_ids = {row["migration_id"] for row in stored.values()}
+    if reports := [item for item in batch.migrations if item[1].migration_id in migration_ids]:
+        await migrations.apply_reports(change, reports)
     for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
         change.notified_hosts.update(row_hosts)
-    # The API never locks a network node's row, so this may precede the updates of guests below.
-    for row_nodes in await _run_for_rows(change, _APPLIED_ROUTES_SQL, batch.applied_routes):
-        change.changed_hosts.update(filter(None, row_nodes))  # The driver waits for a drain.
-    if batch.applied_routes:
-        await routes.mark_routed_guests(change)
-    if batch.applied_routes or any(row["migration_id"] for row in rule_rows):
-        await migrations.complete_confirmed_migrations(change)
 
 
-async def _record_guests(change: LedgerChange, batch: ReportBatch) -> None:
-    guests = batch.guests
+async def _record_guests(
+    change: LedgerChange,
+    batch: ReportBatch,
+    stored: Mapping[uuid.UUID, asyncpg.Record],
+) -> None:
+    """`stored` has the locked rows. A report that repeats them costs no statement."""
+    guests = {key: guest for key, guest in batch.guests.items() if key[1] in stored}
     states = [
-        (*key, guest.state) for key, guest in guests.items() if guest.state in ("running", "exited")
+        (*key, guest.state)
+        for key, guest in guests.items()
+        if guest.state in ("running", "exited")
+        if stored[key[1]]["state"] not in ("running", "exited")
     ]
     states += [(*key, "exited") for key in batch.list_events("ended")]
     for host, spare_host in await _run_for_rows(change, _GUEST_STATES_SQL, states):
@@ -205,6 +246,7 @@ async def _record_guests(change: LedgerChange, batch: ReportBatch) -> None:
         (*key, guest.dirty_mib_per_s, guest.working_set_mib)
         for key, guest in guests.items()
         if guest.dirty_mib_per_s is not None and guest.state != "departed"
+        if (guest.dirty_mib_per_s, guest.working_set_mib) != stored[key[1]][-2:]
     ]
     for row_hosts in await _run_for_rows(change, _DIRTY_RATES_SQL, rates):
         change.changed_hosts.update(row_hosts)
@@ -233,7 +275,7 @@ async def _record_failed_starts(change: LedgerChange, batch: ReportBatch) -> Non
         change.notified_hosts.update(row_hosts)
     unstarted = batch.list_events("not_started", "absent")
     if rows := await _run_for_rows(change, _RELEASE_UNSTARTED_SQL, unstarted):
-        await ledger.update_routes(change, [row["id"] for row in rows], withdraw=True)
+        change.routed_guest_ids.update(row["id"] for row in rows)
         change.notified_hosts.update(row["host"] for row in rows)
 
 

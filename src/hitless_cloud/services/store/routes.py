@@ -1,6 +1,6 @@
 """Which routes the network nodes have confirmed."""
 
-from hitless_cloud.services.store.ledger import LedgerChange
+from hitless_cloud.services.store.transactions import LedgerChange
 
 # By then a network node that learns no routes has lost its health addresses, and its traffic.
 FIRST_ROUTE_TIMEOUT_S = 8
@@ -10,17 +10,19 @@ FIRST_ROUTE_TIMEOUT_S = 8
 AWAITS_ROUTE_SQL = "(g.state = 'starting' AND g.unrouted_since IS NOT NULL AND NOT g.deleted)"
 
 
-def build_confirmation_sql(revision_sql: str, exemption_sql: str = "false") -> str:
-    """Return the condition that no network node forwards with routes older than `revision_sql`.
+def build_confirmed_revision_sql(exemption_sql: str = "false") -> str:
+    """Return an expression for the newest route revision that all forwarding nodes have applied.
 
     A node that has applied its drain forwards nothing, and applies the current routes before it
     forwards again. Any other one, unresponsive or not, may still use an old route.
     """
-    return f"""NOT EXISTS (
-        SELECT FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
-        AND applied_route_revision < least({revision_sql}, drain_route_revision)
-        AND NOT {exemption_sql})"""
+    return f"""(
+        SELECT coalesce(min(applied_route_revision), {(1 << 63) - 1})
+        FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
+        AND (applied_route_revision >= drain_route_revision) IS NOT TRUE AND NOT {exemption_sql})"""
 
+
+CONFIRMED_REVISION_SQL = build_confirmed_revision_sql()
 
 # An unresponsive node for which a started guest's wait timed out has lost its traffic, if another
 # node has that guest's route. It gets none until it has caught up, so no other guest waits for it.
@@ -31,20 +33,23 @@ _IS_WITHDRAWN_SQL = """(
         WHERE missed.revision > applied_route_revision AND started.host IS NOT NULL
         AND started.unrouted_since IS NULL AND started.migration_id IS NULL))"""
 
-_IS_ROUTED_SQL = f"""EXISTS (
-    SELECT FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
-    AND applied_route_revision >= routes.revision AND cordons = '{{}}'
-) AND {build_confirmation_sql("routes.revision", _IS_WITHDRAWN_SQL)}"""
+# With an uncordoned node that has the route, the withdrawn nodes do not count.
+_ROUTED_REVISION_SQL = f"""least({build_confirmed_revision_sql(_IS_WITHDRAWN_SQL)}, (
+    SELECT coalesce(max(applied_route_revision), -1) FROM nodes JOIN node_state USING (name)
+    WHERE role = 'network' AND NOT removed AND cordons = '{{}}'))"""
 
 NEWLY_ROUTED_SQL = f"""unrouted_since IS NOT NULL AND (
     unrouted_since < now() - interval '{FIRST_ROUTE_TIMEOUT_S} seconds'
-    OR EXISTS (
-        SELECT FROM routes WHERE address = guests.address
-        AND ({build_confirmation_sql("routes.revision")} OR {_IS_ROUTED_SQL})))"""
+    OR (SELECT revision FROM routes WHERE address = guests.address)
+        <= greatest({CONFIRMED_REVISION_SQL}, {_ROUTED_REVISION_SQL}))"""
+
+_MARK_ROUTED_SQL = f"""
+UPDATE guests SET unrouted_since = NULL WHERE id = ANY (ARRAY(
+    SELECT id FROM guests WHERE {NEWLY_ROUTED_SQL} ORDER BY id FOR NO KEY UPDATE))
+RETURNING host"""
 
 
 async def mark_routed_guests(change: LedgerChange) -> None:
-    rows = await change.connection.fetch(
-        f"UPDATE guests SET unrouted_since = NULL WHERE {NEWLY_ROUTED_SQL} RETURNING host"
-    )
+    """It locks these guests, so the transaction must have locked no other."""
+    rows = await change.connection.fetch(_MARK_ROUTED_SQL)
     change.notified_hosts.update(row["host"] for row in rows)

@@ -12,13 +12,9 @@ from hitless.database.client import Connection, Database
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.limits import MAX_MEMORY_MIB
 from hitless_cloud.services.messages import GuestSpec, UnlistedGuest
-from hitless_cloud.services.store.ledger import (
-    UNLISTED_TENANT,
-    LedgerChange,
-    change_ledger,
-    update_routes,
-)
+from hitless_cloud.services.store.ledger import UNLISTED_TENANT
 from hitless_cloud.services.store.migrations import edit_migration
+from hitless_cloud.services.store.transactions import LedgerChange, change_ledger
 from hitless_cloud.services.store.unverified_volumes import (
     RESPONSIVE_NODES_SQL,
     build_unverified_sql,
@@ -93,7 +89,7 @@ async def adopt_guest(
                 spec is not None and await _insert_guest(connection, spec, host, network)
             )
             if is_adopted:
-                await update_routes(change, [guest_id])
+                change.routed_guest_ids.add(guest_id)
                 change.notified_hosts.add(host)
     outcome = "it is in GET /admin/guests now" if is_adopted else "it stays unlisted"
     _log.warning("%s runs guest %s without a placement; %s", host, guest_id, outcome)

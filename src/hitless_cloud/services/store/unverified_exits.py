@@ -7,8 +7,8 @@ take `exited` for final.
 import uuid
 from collections.abc import Sequence
 
-from hitless_cloud.services.store.ledger import LedgerChange
 from hitless_cloud.services.store.migrations import edit_migrations
+from hitless_cloud.services.store.transactions import LedgerChange
 from hitless_cloud.services.store.unverified_volumes import (
     REPORTED_VOLUME_IDS_SQL,
     SILENT_HOSTS_SQL,

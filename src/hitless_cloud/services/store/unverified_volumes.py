@@ -8,7 +8,7 @@ import uuid
 
 from hitless.database.client import Database
 from hitless_cloud.services.messages import VolumeUsage
-from hitless_cloud.services.store.ledger import change_ledger
+from hitless_cloud.services.store.transactions import change_ledger
 
 CREATE_TABLES_SQL = """
 CREATE TABLE IF NOT EXISTS unverified_volumes (id uuid PRIMARY KEY);
