@@ -26,7 +26,7 @@ from hitless_lab.launcher.control import get_supervisor_pid
 from hitless_lab.launcher.credentials import create_credentials, load_credentials, save_credentials
 from hitless_lab.launcher.lifecycle import LaunchOptions
 from hitless_lab.own_bundles import use_own_bundles
-from hitless_lab.report import Report, format_report, write_report
+from hitless_lab.report import Report, format_report, load_report, write_report
 from hitless_lab.scenario import Scenario, load_scenario
 
 _DEFAULT_DIRECTORY = Path("/var/tmp/hitless-lab")
@@ -48,6 +48,13 @@ _seed_option = click.option("--seed", type=int, help="Replaces the scenario's se
 def _add_machine_options(command: Callable[..., None]) -> Callable[..., None]:
     for option in (
         click.option("--credentials", type=_FILE, help="A file from `hitless lab credentials`."),
+        click.option(
+            "--probe-machines",
+            "probe_machine_count",
+            type=click.IntRange(0),
+            default=0,
+            help="So many machines after the first run only the guests' probes.",
+        ),
         click.option("--machine", type=int, default=0, help="This machine's index in --machines."),
         click.option(
             "--machines", default="", help="Spreads the lab over these comma-separated addresses."
@@ -106,12 +113,18 @@ def _read_scenario(path: Path, seed: int | None) -> Scenario:
 def _create_options(
     directory: Path, machines: str, machine: int, credentials: Path | None, **options: Any
 ) -> LaunchOptions:
+    addresses, count = (
+        lifecycle.resolve_machines(machines, machine),
+        options.get("probe_machine_count"),
+    )
+    if count and count + 2 > len(addresses):
+        raise click.UsageError(f"--probe-machines {count} needs at least {count + 2} --machines")
     if machines and credentials is None:
         raise click.UsageError("--machines needs --credentials, with the same file on each machine")
     return LaunchOptions(
         directory=directory,
         report_progress=_create_progress_printer(),
-        machines=lifecycle.resolve_machines(machines, machine),
+        machines=addresses,
         machine=machine,
         credentials=load_credentials(credentials) if credentials else None,
         **options,
@@ -144,7 +157,7 @@ def start_lab(scenario_path: Path, seed: int | None, **arguments: Any) -> None:
 def _serve_evidence(directory: Path) -> None:
     """On each machine but the first, for the `lab run` there."""
     if (description := load_description(directory)).machine:
-        from hitless_lab.probes.remote import start_evidence_server
+        from hitless_lab.probes.evidence_server import start_evidence_server
 
         start_evidence_server(description)
 
@@ -305,6 +318,18 @@ def simulate_lab(scenario_path: Path, report_path: Path | None, seed: int | None
 
     _check_report_path(report_path)
     _finish_run(simulate_scenario(_read_scenario(scenario_path, seed)), report_path)
+
+
+@lab.command("time-table")
+@click.argument("report_path", metavar="REPORT", type=_FILE)
+def print_time_table(report_path: Path) -> None:
+    """Show where the time went in the run that wrote REPORT."""
+    from hitless_lab.time_table import format_time_table
+
+    try:
+        click.echo(format_time_table(load_report(report_path)))
+    except (OSError, msgspec.DecodeError) as error:
+        raise LabError(f"{report_path} is no readable report: {error}") from None
 
 
 @lab.command("build-guest")

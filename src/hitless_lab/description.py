@@ -123,6 +123,7 @@ class LabDescription(msgspec.Struct, frozen=True):
     release_key: str  # Path of the public key.
     machines: tuple[str, ...] = ()  # Addresses; empty when the whole lab is on this machine.
     machine: int = 0
+    probe_machine_count: int = 0  # Machines 1 to this one probe the guests, in place of machine 0.
     tenants: tuple[LabTenant, ...] = ()  # By PlannedGuest.tenant_index.
     guests: tuple[LabGuest, ...] = ()
     format_version: Literal[1] = 1

@@ -2,19 +2,16 @@
 
 import asyncio
 import math
-import os
 import shutil
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, Literal, NamedTuple, TypeVar
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from hitless.linux.scheduling import set_real_time_priority
 from hitless.orchestrator.model.records import Entry, MigrationFinished
-from hitless.rpc.tasks import wait_for_event
-from hitless_cloud.services.hypervisor.priority import WORKER_PRIORITY
+from hitless.rpc.tasks import Signal, wait_for_event
 from hitless_lab.checker.history import (
     HISTORY_DIRECTORY,
     Fault,
@@ -28,35 +25,32 @@ from hitless_lab.checker.limits import MAX_CREATE_DURATION_S, SAMPLING_INTERVAL_
 from hitless_lab.checker.verdict import build_report
 from hitless_lab.cpu_usage import CpuMeter
 from hitless_lab.description import LabDescription, LabError, load_description
-from hitless_lab.launcher.units import count_cpus, select_cpus
 from hitless_lab.load.bulk import BulkLoad, list_loads
 from hitless_lab.load.population import Population
 from hitless_lab.load.traffic import ApiTraffic
 from hitless_lab.probes.database import DatabaseObserver
 from hitless_lab.probes.database_servers import DatabaseServerObserver
 from hitless_lab.probes.journal import JournalFollower
-from hitless_lab.probes.remote import RemoteMachine, issue_observer_certificate
+from hitless_lab.probes.observers import MachineObservers
+from hitless_lab.probes.remote import RemoteMachine, RemoteShard, issue_observer_certificate
 from hitless_lab.probes.selection import (
     FINE_SAMPLE_SIZE,
     LINGER_S,
     LOOKAHEAD_INTERVAL_S,
     ProbeSelector,
 )
-from hitless_lab.probes.shard import ProbeSetting, ProbeShard
-from hitless_lab.probes.stolen_time import StolenTimeMonitor
+from hitless_lab.probes.shard import ProbeSetting, ProbeShard, Shard
 from hitless_lab.probes.watcher import ProcessWatcher
-from hitless_lab.probes.worker import ObserverTasks, Worker
+from hitless_lab.probes.worker import ObserverTasks
 from hitless_lab.report import FaultOutcome, Report
 from hitless_lab.scenario_values import DEFAULT_POOL, Release
 
-T = TypeVar("T")
 # About a third of a core each. A busier shard sends its fast probes late (journal/design/lab.md).
 EXCHANGES_PER_SHARD_PER_S = 1000
 FAST_PINGS_PER_SHARD_PER_S = 5000
 _EXTRA_EXCHANGES_PER_ECHO_INTERVAL = 3  # A status, a page, and a share of the new connections.
 START_TIMEOUT_S = 60
-# With fewer CPUs, real-time probes would delay the guests (journal/design/checker.md).
-_MIN_REAL_TIME_CPU_COUNT = 8
+MAX_SHARDS_PER_MACHINE = 16
 
 
 class Counters(NamedTuple):
@@ -86,7 +80,8 @@ def _get_shard_count(description: LabDescription) -> int:
     demand = (
         exchanges_per_s / EXCHANGES_PER_SHARD_PER_S + fast_pings_per_s / FAST_PINGS_PER_SHARD_PER_S
     )
-    return min(max(math.ceil(demand), 1), 16)
+    machine_count = max(description.probe_machine_count, 1)
+    return machine_count * min(max(math.ceil(demand / machine_count), 1), MAX_SHARDS_PER_MACHINE)
 
 
 class Observation:
@@ -101,7 +96,10 @@ class Observation:
         self._directory = description.directory
         self._history = History()
         self._tasks = ObserverTasks(self._history)
-        self._workers: list[Worker[Any]] = []
+        self._observers = MachineObservers(description)
+        self._remote_shards: list[RemoteShard] = []
+        self._settings: dict[Shard, dict[str, ProbeSetting]] = {}
+        self._settings_selected = Signal()
         scenario = description.scenario
         self._selector = ProbeSelector(scenario.probes.fast_interval_ms / 1000, scenario.seed)
         self._selector.coarse_ids = {g.guest_id for g in description.guests if g.plan.coarse_probes}
@@ -137,22 +135,19 @@ class Observation:
                 f"{len(unresponsive_ids)} guests did not answer within {START_TIMEOUT_S} s,"
                 f" such as {unresponsive_ids[0]}"
             )
-        if count_cpus() >= _MIN_REAL_TIME_CPU_COUNT:
-            # With a lower priority, each ping would wake a hypervisor that preempts its sender.
-            # With a higher one, the shards would keep the probed hosts from their CPUs.
-            # Their final checks would starve a watcher of any lower priority.
-            for pid in (self._watcher.pid, *(shard.pid for shard in self._shards)):
-                set_real_time_priority(pid, WORKER_PRIORITY)
+        self._observers.raise_probe_priority()
         await self._traffic.call(ApiTraffic.start)
         await asyncio.gather(*(load.call(BulkLoad.start) for load in self._bulk_loads))
         self._population.start_churn(self._selector.get_next_guests)
         for loop in (
             self._follow_journal,
             self._follow_guests,
-            self._send_settings,
+            self._select_settings,
             self._poll_counters,
         ):
             self._tasks.spawn(loop())
+        for shard in self._shards:
+            self._tasks.spawn(self._send_settings(shard))
 
     def record_operation(self, kind: Literal["upgrade", "rollback"], release: Release) -> None:
         """Call just before the command that moves the cloud to `release`."""
@@ -249,8 +244,7 @@ class Observation:
         )
         # Last, so that the process table covers the final checks.
         await asyncio.gather(
-            self._watcher.call(ProcessWatcher.finish),
-            self._stolen_time.call(StolenTimeMonitor.finish),
+            self._observers.finish(),
             self._database.call(DatabaseObserver.finish),
             self._database_servers.call(DatabaseServerObserver.finish),
             *map(self._save_remote_history, self._machines),
@@ -266,6 +260,7 @@ class Observation:
             list(faults),
             load_stopped,
             are_placements_listed,
+            {node.name: node.machine for node in nodes},
         )
         save_history(history, self._directory, "run")
         await self.close()
@@ -273,10 +268,11 @@ class Observation:
 
     async def close(self) -> None:
         await self._tasks.cancel()
-        workers, self._workers = self._workers, []
-        await asyncio.gather(*(worker.close() for worker in workers))
+        await self._observers.close()
         for machine in self._machines:
             machine.close()
+        for shard in self._remote_shards:
+            shard.close()
 
     async def _save_remote_history(self, machine: RemoteMachine) -> None:
         try:
@@ -284,48 +280,37 @@ class Observation:
         except OSError as error:
             self._history.observer_errors.append(f"{machine.name} gave no evidence: {error}")
 
-    async def _start_worker(self, factory: Callable[..., T], *arguments: object) -> Worker[T]:
-        prefix = self._description.client.command_prefix
-        # A guest's probe does much of its host's work, in the sender's system call.
-        role = "probe" if factory in (ProbeShard, ProcessWatcher) else "client"
-        cpus = select_cpus(role, len(self._description.get_local_nodes("host")))
-        worker: Worker[T] = await Worker.start(prefix, cpus, factory, *arguments)
-        self._workers.append(worker)
-        return worker
+    async def _start_shard(self, index: int) -> Shard:
+        description = self._description
+        if not description.probe_machine_count:
+            name = f"guests-{index}"
+            return await self._observers.start_worker(ProbeShard, description, name, self._tls)
+        node = description.get_nodes("client")[1 + index % description.probe_machine_count]
+        self._remote_shards.append(shard := RemoteShard(node, self._tls, index))
+        await shard.start()
+        return shard
 
     async def _start_workers(self) -> None:
-        description, directory = self._description, self._directory
-        shards = asyncio.gather(
-            *(
-                self._start_worker(ProbeShard, description, f"guests-{i}", self._tls)
-                for i in range(_get_shard_count(description))
-            )
-        )
-        loads = asyncio.gather(
-            *(
-                self._start_worker(load[0], description, *load[1:])
-                for load in list_loads(description)
-            )
-        )
-        monitor = asyncio.ensure_future(
-            self._start_worker(StolenTimeMonitor, directory, os.sched_getaffinity(0))
-        )
+        description, start_worker = self._description, self._observers.start_worker
+        observers = asyncio.ensure_future(self._observers.start())
+        loads = (start_worker(load[0], description, *load[1:]) for load in list_loads(description))
         (
             self._shards,
+            self._bulk_loads,
             self._traffic,
-            self._watcher,
             self._database,
             self._database_servers,
             self._journal,
         ) = await asyncio.gather(
-            shards,
-            self._start_worker(ApiTraffic, description),
-            self._start_worker(ProcessWatcher, directory),
-            self._start_worker(DatabaseObserver, directory, description.database),
-            self._start_worker(DatabaseServerObserver, description),
-            self._start_worker(JournalFollower, description),
+            asyncio.gather(*map(self._start_shard, range(_get_shard_count(description)))),
+            asyncio.gather(*loads),
+            start_worker(ApiTraffic, description),
+            start_worker(DatabaseObserver, self._directory, description.database),
+            start_worker(DatabaseServerObserver, description),
+            start_worker(JournalFollower, description),
         )
-        self._bulk_loads, self._stolen_time = await loads, await monitor
+        await observers
+        self._watcher = self._observers.watcher
 
     async def _wait_until_connected(self, timeout_s: float) -> list[str]:
         calls = (shard.call(ProbeShard.wait_until_connected, timeout_s) for shard in self._shards)
@@ -378,24 +363,25 @@ class Observation:
                 await asyncio.sleep(1)
             self._selection_changed.set()
 
-    async def _send_settings(self) -> None:
-        previous: dict[Worker[ProbeShard], dict[str, ProbeSetting]] = {}
+    async def _select_settings(self) -> None:
         while True:
             await wait_for_event(self._selection_changed, LINGER_S / 2)
             self._selection_changed.clear()
-            current: dict[Worker[ProbeShard], dict[str, ProbeSetting]] = {
-                item: {} for item in self._shards
-            }
+            self._settings = {shard: {} for shard in self._shards}
             for guest_id, setting in self._selector.compute_settings(time.monotonic()).items():
                 if shard := self._population.shards_by_guest.get(guest_id):
-                    current[shard][guest_id] = setting
-            changed = [
-                shard for shard, settings in current.items() if settings != previous.get(shard)
-            ]
-            await asyncio.gather(
-                *(item.call(ProbeShard.replace_settings, current[item]) for item in changed)
-            )
-            previous = current
+                    self._settings[shard][guest_id] = setting
+            self._settings_selected.notify()
+
+    async def _send_settings(self, shard: Shard) -> None:
+        """Each shard has its own loop, so that a stalled one delays no other."""
+        sent: dict[str, ProbeSetting] = {}
+        while True:
+            if (settings := self._settings.get(shard, {})) == sent:
+                await self._settings_selected.wait(LINGER_S)
+            else:
+                await shard.call(ProbeShard.replace_settings, settings)
+                sent = settings
 
     async def _poll_counters(self) -> None:
         while True:

@@ -7,15 +7,25 @@ from typing import Literal
 
 import msgspec
 
+from hitless.orchestrator.model.timing import SlotUse, Timing
 from hitless.protocol.escaping import encode_json, escape_controls
 
 Result = Literal["pass", "fail", "invalid"]
+# In the order of a report. The control probe stalled with each finding of "shared_timing".
+ViolationKind = Literal["data", "operation", "timing", "shared_timing"]
+_KIND_HEADINGS: dict[ViolationKind, str] = {
+    "data": "Lost or wrong data",
+    "operation": "Operation",
+    "timing": "Slow answers",
+    "shared_timing": "Slow with control",
+}
 MAX_LISTED_PAUSES = 12  # A failover can name every member. The JSON report has them all.
 
 
 class Violation(msgspec.Struct, frozen=True):
     promise: str  # "G1" to "S2", or "expected" for the scenario's [expected] table.
     detail: str
+    kind: ViolationKind = "operation"
 
 
 class Pause(msgspec.Struct, frozen=True):
@@ -75,6 +85,35 @@ class StolenPeriod(msgspec.Struct, frozen=True):
     end_s: float
     cpu_count: int  # That lost 20 ms or more.
     max_stolen_ms: int  # From one CPU. It can have begun before `start_s`.
+    machine: int = 0
+
+
+class ControlFigures(msgspec.Struct, frozen=True):
+    """Of the control probe. All but `sent_count` cover the first operation to the load's end."""
+
+    sent_count: int
+    stall_count: int
+    longest_stall_ms: float
+    loss_count: int  # Consecutive losses count once.
+    # Of pauses of 250 ms, at random times and guests, that the control would have shared.
+    coincidence_ratio: float
+
+
+class MachineUsage(msgspec.Struct, frozen=True):
+    """Means from the first operation's start until 90% of the hosts were done."""
+
+    machine: int
+    role: str  # Of its nodes, or "client" or "probes".
+    nodes: list[str]
+    cpu_count: int
+    # "computing", "sending" (in interrupts), "disk" (idle with a request open), "idle", "stolen".
+    cpu_time_ratios: dict[str, float]
+    cpu_queue_ratio: float  # Of the time in which some task waited for a CPU.
+    disk_queue_ratio: float
+    sent_mbit_per_s: float  # To the other machines.
+    sent_packets_per_s: int
+    dropped_packet_count: int
+    program_cpus: dict[str, float]  # Of the busiest components and programs.
 
 
 class BulkFigures(msgspec.Struct, frozen=True):
@@ -105,8 +144,9 @@ class Report(msgspec.Struct, kw_only=True):
     paused_s: float | None = None
     lower_bound_s: float | None = None
     eligible_hosts_done_s: float | None = None  # When every host that can finish had finished.
-    slot_time_ratios: dict[str, float] | None = None  # Of the hosts' maintenance slots.
+    slot_time_ratios: dict[SlotUse, float] | None = None  # Of the hosts' maintenance slots.
     violations: list[Violation] = []
+    violation_counts: dict[ViolationKind, int] = {}  # With those that `violations` omits.
     unshared_violation_count: int | None = None  # Omits timing findings that the control shared.
     invalid_reasons: list[str] = []
     pauses: list[Pause] = []
@@ -119,7 +159,10 @@ class Report(msgspec.Struct, kw_only=True):
     host_maintenance_ms: Distribution | None = None
     pings: Pings | None = None
     api: ApiFigures | None = None
+    timing: Timing | None = None  # Of the first operation, as in `hitless report --json`.
+    machines: list[MachineUsage] = []
     cpus: CpuUsage | None = None
+    control: ControlFigures | None = None
     stolen_periods: list[StolenPeriod] = []  # The longest, in descending order.
     bulk_loads: list[BulkFigures] = []
     max_neighbour_round_trip_ms: float | None = None
@@ -152,6 +195,11 @@ def decide_result(violations: Sequence[Violation], invalid_reasons: Sequence[str
 
 def write_report(report: Report, path: str | Path) -> None:
     Path(path).write_bytes(msgspec.json.format(encode_json(report)) + b"\n")
+
+
+def load_report(path: Path) -> Report:
+    """Raises OSError and msgspec.DecodeError."""
+    return msgspec.json.decode(path.read_bytes(), type=Report)
 
 
 def format_report(report: Report) -> str:
@@ -203,12 +251,20 @@ def format_report(report: Report) -> str:
         if report.stolen_periods:
             usage += f", for up to {report.stolen_periods[0].max_stolen_ms} ms"
         rows.append(("CPUs", usage))
+    if (control := report.control) and control.stall_count + control.loss_count:
+        text = f"{control.stall_count:,} stalls, for up to {control.longest_stall_ms:.0f} ms"
+        text += f"; {control.loss_count:,} losses; would share {control.coincidence_ratio:.1%}"
+        rows.append(("Control probe", f"{text} of random pauses"))
     pauses = report.pauses[:MAX_LISTED_PAUSES]
     rows += [("Pause", f"{p.reason} of {p.subject}, {p.duration_s:.1f} s") for p in pauses]
     if omitted_count := len(report.pauses) - len(pauses):
         rows.append(("Pause", f"and {omitted_count} more"))
     if report.result == "pass":
         rows.append(("Promises", "no violation; docs/guarantees.md lists them"))
-    rows += [(f"Violation {item.promise}", item.detail) for item in report.violations]
+    for kind, heading in _KIND_HEADINGS.items():
+        if count := report.violation_counts.get(kind):
+            rows.append((heading, f"{count:,} findings"))
+        violations = (item for item in report.violations if item.kind == kind)
+        rows += [(f"Violation {item.promise}", item.detail) for item in violations]
     rows += [("Invalid", reason) for reason in report.invalid_reasons]
     return "\n".join(escape_controls(f"{name:<19}{text}") for name, text in rows)

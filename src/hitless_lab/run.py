@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -116,14 +117,13 @@ class _ScenarioRun:
         unfired_ids = schedule.list_unfired_required_ids()
         unfired_ids += [fault.id for fault in self._external_faults.pending if not fault.optional]
         report = await self._observation.finish(final_state, schedule.list_outcomes(), unfired_ids)
-        violations += report.violations
+        report = _add_violations(report, violations)
+        violations = report.violations
         invalid_reasons = schedule.errors + report.invalid_reasons
         result = (
             decide_result(violations, invalid_reasons) if report.result != "invalid" else "invalid"
         )
-        return msgspec.structs.replace(
-            report, result=result, violations=violations, invalid_reasons=invalid_reasons
-        )
+        return msgspec.structs.replace(report, result=result, invalid_reasons=invalid_reasons)
 
     async def _operate(self) -> list[Violation]:
         deadline_s = self._description.scenario.deadline_s
@@ -193,6 +193,18 @@ class _ScenarioRun:
                 self._sensors.pop(key).cancel()
             case records.MigrationFinished(move) if move.migration_id in self._sensors:
                 self._sensors.pop(move.migration_id).cancel()
+
+
+def _add_violations(report: Report, violations: list[Violation]) -> Report:
+    """Insert the operator's own, which have the kind "operation", after those about data."""
+    index, counts = report.violation_counts.get("data", 0), Counter(report.violation_counts)
+    counts.update(item.kind for item in violations)
+    return msgspec.structs.replace(
+        report,
+        violations=report.violations[:index] + violations + report.violations[index:],
+        violation_counts=dict(counts),
+        unshared_violation_count=counts.total() - counts["shared_timing"],
+    )
 
 
 def _describe_milestone(record: records.Record) -> str:

@@ -41,7 +41,7 @@ DEFECTS = {  # A rule in the host's packet path, and what the report must then s
 
 @pytest.mark.lab
 async def test_defects_of_a_running_cloud_are_reported(tmp_path, monkeypatch):
-    monkeypatch.setattr("hitless_lab.checker.verdict.MAX_DETAILS_PER_PROMISE", 1000)
+    monkeypatch.setattr("hitless_lab.checker.violations.MAX_DETAILS_PER_PROMISE", 1000)
     monkeypatch.setattr("hitless_lab.load.population.RULE_CHANGES_PER_S", 20)
     async with (
         open_lab(convert_scenario(SCENARIO), LaunchOptions(tmp_path / "lab")) as description,

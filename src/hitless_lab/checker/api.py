@@ -6,7 +6,7 @@ from collections.abc import Iterator
 
 from hitless_lab.checker.database import is_isolating
 from hitless_lab.checker.faults import API_RECOVERY_S, FaultModel
-from hitless_lab.checker.findings import MISSING_EVIDENCE, Finding
+from hitless_lab.checker.findings import MISSING_EVIDENCE, Delay, Finding, describe_missed_deadline
 from hitless_lab.checker.history import ApiCall, Attempt
 from hitless_lab.checker.limits import (
     MAX_CREATE_DURATION_S,
@@ -61,7 +61,8 @@ def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         deadline = database.postpone_deadline(call.scheduled, MAX_RETRY_DURATION_S)
         if call.finished > deadline and call.kind != "feature":
             detail = f"a {call.kind} request did not succeed within {MAX_RETRY_DURATION_S:g} s"
-            yield Finding("A1", call.finished, detail)
+            delay = describe_missed_deadline(call.scheduled, deadline, call.finished)
+            yield Finding("A1", call.finished, detail, delays=(delay,))
     yield from _check_first_attempts(timeline, faults)
     for scope, outages in (
         ("", _find_write_outages(timeline)),
@@ -71,7 +72,8 @@ def check_requests(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             if end > (deadline := database.get_outage_deadline(start)):
                 detail = f"no write{scope} succeeded for {end - start:.1f} s"
                 detail += f" (limit {deadline - start:.1f} s)"
-                yield Finding("A1", deadline, detail, last_time=end)
+                delay = describe_missed_deadline(start, deadline, end)
+                yield Finding("A1", deadline, detail, last_time=end, delays=(delay,))
     yield from _check_offered_load(timeline)
 
 
@@ -140,15 +142,18 @@ def check_refusals(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             ]
             is_cut = overlaps_any(cuts, sent, finished)
             names = database.nodes if is_cut else off_nodes or missing_nodes
+            delays: tuple[Delay, ...] = ()
             if not attempt.refused:
                 problem = f"ended with {attempt.status or 'no response'} {attempt.code}"
             elif finished - sent > MAX_REFUSAL_DURATION_S:
                 problem = f"was refused after {finished - sent:.1f} s"
+                delays = (describe_missed_deadline(sent, sent + MAX_REFUSAL_DURATION_S, finished),)
             elif not any(name in attempt.message for name in names):
                 problem = f"was refused with {attempt.message!r}, which names none of {names}"
             else:
                 continue
-            yield Finding("A2", finished, f"without a quorum, a {call.kind} request {problem}")
+            detail = f"without a quorum, a {call.kind} request {problem}"
+            yield Finding("A2", finished, detail, delays=delays)
             break
 
 
@@ -212,7 +217,9 @@ def check_accepted_work(timeline: Timeline, faults: FaultModel) -> Iterator[Find
                 detail = (
                     f"created guest {call.server_id} did not answer in {MAX_CREATE_DURATION_S:g} s"
                 )
-                yield Finding("A2", call.finished + MAX_CREATE_DURATION_S, detail, call.server_id)
+                deadline = call.finished + MAX_CREATE_DURATION_S
+                delay = describe_missed_deadline(call.finished, deadline, answered)
+                yield Finding("A2", deadline, detail, call.server_id, delays=(delay,))
 
 
 def check_final_records(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator, Sequence
 
 from hitless_lab.checker.faults import FaultModel
-from hitless_lab.checker.findings import MISSING_EVIDENCE, Finding
+from hitless_lab.checker.findings import MISSING_EVIDENCE, Delay, Finding
 from hitless_lab.checker.guests import replay_writes
 from hitless_lab.checker.history import BulkEvidence, GuestEvidence
 from hitless_lab.checker.timeline import Timeline, overlaps_any
@@ -61,7 +61,9 @@ def check_neighbours(timeline: Timeline, faults: FaultModel) -> Iterator[Finding
         for round_trip_ms, sent, guest_id in list_neighbour_round_trips(timeline, faults):
             if round_trip_ms > limit_ms:
                 detail = f"a ping of guest {guest_id} took {round_trip_ms:.0f} ms"
-                yield Finding("expected", sent, f"{detail}, over {limit_ms:g} ms", guest_id)
+                detail += f", over {limit_ms:g} ms"
+                delay = Delay.from_duration(sent, round_trip_ms / 1000, limit_ms / 1000, "network")
+                yield Finding("expected", sent, detail, guest_id, delays=(delay,))
 
 
 def list_neighbour_round_trips(

@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterator
 
 from hitless_lab.checker.faults import FaultModel
-from hitless_lab.checker.findings import MISSING_EVIDENCE, Finding
+from hitless_lab.checker.findings import MISSING_EVIDENCE, Delay, Finding
 from hitless_lab.checker.history import UNANSWERED, Exchange, ExchangeKind, GuestEvidence
 from hitless_lab.checker.limits import (
     MAX_CONNECTION_STALL_S,
@@ -110,46 +110,52 @@ def _compare_read(name: str, read: Exchange, expected: int) -> str:
     return "" if read.value == expected else f"{name} holds write {read.value}, not {expected}"
 
 
-def _find_lost_pings(evidence: GuestEvidence) -> list[float]:
+def _find_lost_pings(evidence: GuestEvidence) -> Iterator[Delay]:
     times, round_trips = evidence.get_pings()
     if not times or 0 <= min(round_trips) <= max(round_trips) <= PING_TIMEOUT_S:
-        return []
-    return [
-        sent for sent, rtt in zip(times, round_trips, strict=True) if not 0 <= rtt <= PING_TIMEOUT_S
-    ]
+        return
+    for sent, round_trip_s in zip(times, round_trips, strict=True):
+        if not 0 <= round_trip_s <= PING_TIMEOUT_S:
+            wait_s = max(round_trip_s, PING_TIMEOUT_S)
+            yield Delay(
+                sent, sent + wait_s, wait_s, PING_TIMEOUT_S, "network", "", round_trip_s < 0
+            )
 
 
 def _find_losses(
     guest_id: str, evidence: GuestEvidence, faults: FaultModel
-) -> Iterator[tuple[float, int, str, bool]]:
-    """Yield the time, count and peer of lost pings, and whether a fault excuses them."""
+) -> Iterator[tuple[float, int, Delay, bool]]:
+    """Yield the time, count and delay of lost pings, and whether a fault excuses them."""
     windows = faults.get_network_windows(guest_id)
-    for sent in _find_lost_pings(evidence):
-        yield sent, 1, "", overlaps_any(windows, sent, sent)
+    for delay in _find_lost_pings(evidence):
+        yield delay.start, 1, delay, overlaps_any(windows, delay.start, delay.start)
     for previous, sample in zip(evidence.statuses, evidence.statuses[1:], strict=False):
         if (count := sample.peer_lost_count - previous.peer_lost_count) > 0:
             both_windows = windows + faults.get_network_windows(sample.peer_id)
-            excused = overlaps_any(both_windows, previous.time - PING_TIMEOUT_S, sample.time)
+            period = (previous.time - PING_TIMEOUT_S, sample.time)
+            excused = overlaps_any(both_windows, *period)
             excused |= faults.lost_guests.get(sample.peer_id, sample.time) < sample.time
-            yield sample.time - PING_TIMEOUT_S, count, sample.peer_id, excused
+            delay = Delay(*period, PING_TIMEOUT_S, PING_TIMEOUT_S, "network", sample.peer_id, True)
+            yield sample.time - PING_TIMEOUT_S, count, delay, excused
 
 
 def check_pings(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """G5."""
     interval_s = timeline.run.scenario.probes.ping_interval_s
     for guest_id, evidence in timeline.evidence.items():
-        losses: dict[str, list[tuple[float, int]]] = {}
-        for time, count, peer_id, excused in _find_losses(guest_id, evidence, faults):
+        losses: dict[str, list[tuple[float, int, Delay]]] = {}
+        for time, count, delay, excused in _find_losses(guest_id, evidence, faults):
             if not excused:
-                losses.setdefault(peer_id, []).append((time, count))
+                losses.setdefault(delay.peer_id, []).append((time, count, delay))
         for peer_id, items in losses.items():
             path = f"from guest {guest_id} to {peer_id}" if peer_id else f"to guest {guest_id}"
             hosts = "/".join(
                 item.node for item in timeline.guest_chains.get(peer_id or guest_id, [])
             )
-            total, last = sum(count for _, count in items), timeline.format_time(items[-1][0])
+            times, counts, delays = zip(*items, strict=True)
+            total, last = sum(counts), timeline.format_time(times[-1])
             detail = f"{total} pings {path} on {hosts} were lost, until {last}"
-            yield Finding("G5", items[0][0], detail, guest_id, items[-1][0])
+            yield Finding("G5", times[0], detail, guest_id, times[-1], delays)
         if evidence.first_reply_at is not None:
             expected_count = (evidence.stopped_at - evidence.first_reply_at) / interval_s
             if (count := len(evidence.get_pings()[0])) < MIN_PING_RATIO * expected_count - 1:
@@ -204,4 +210,8 @@ def _check_stall(guest_id: str, item: Exchange, faults: FaultModel) -> Iterator[
     if not overlaps_any(windows, item.sent, item.sent + MAX_CONNECTION_STALL_S):
         outcome = "failed" if item.latency_s == UNANSWERED else f"took {item.latency_s:.1f} s"
         detail = f"{ExchangeKind(item.kind).name} on guest {guest_id} {outcome}"
-        yield Finding("G3" if is_disk else "G6", item.sent, detail, guest_id)
+        wait_s = max(item.latency_s, MAX_CONNECTION_STALL_S)
+        delay = Delay.from_duration(
+            item.sent, wait_s, MAX_CONNECTION_STALL_S, "disk" if is_disk else "network"
+        )
+        yield Finding("G3" if is_disk else "G6", item.sent, detail, guest_id, delays=(delay,))

@@ -14,6 +14,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from hitless.orchestrator.model.records import Entry
+from hitless_lab.cpu_usage import CpuTimes
 from hitless_lab.guest.protocol import FlowCounts
 from hitless_lab.layout import PlannedHost
 from hitless_lab.report import FaultOutcome, StolenPeriod
@@ -97,6 +98,7 @@ class GuestEvidence(msgspec.Struct):
     denied_replies: list[float] = []
     raw_port_open: bool | None = None  # At the end of the run.
     answered_after_delete: bool = False
+    machine: int = 0  # That probed it from outside.
 
     def get_pings(self) -> tuple["array.array[float]", "array.array[float]"]:
         return array.array("d", self.ping_times), array.array("f", self.ping_round_trips)
@@ -296,6 +298,39 @@ class CapturedMessage(msgspec.Struct, frozen=True, array_like=True):
         return self.sender_release not in (0, self.receiver_release)
 
 
+class ControlRecord(msgspec.Struct):
+    """The control's probes from one machine to another, or to one of its own CPUs."""
+
+    source: int
+    target: int
+    cpu: int | None = None
+    sent_count: int = 0
+    stalls: list[tuple[float, float]] = []  # From when a slow probe was due until its reply.
+    losses: list[tuple[float, float]] = []
+
+
+class MachineSample(msgspec.Struct, array_like=True):
+    """Cumulative counters. Those of packets cover the link to the lab's other machines."""
+
+    machine: int
+    time: float
+    cpu_count: int
+    cpu_times: CpuTimes
+    cpu_pressure_s: float  # Some task waited for a CPU.
+    disk_pressure_s: float
+    sent_bytes: int = 0
+    sent_packets: int = 0
+    received_bytes: int = 0
+    received_packets: int = 0
+    dropped_packets: int = 0
+
+
+class ProgramSample(msgspec.Struct, array_like=True):
+    machine: int
+    time: float
+    cpu_times_s: dict[str, float]  # By component or program, since the previous sample.
+
+
 class Fault(msgspec.Struct):
     fault_id: str
     action: str
@@ -324,6 +359,7 @@ class Run(msgspec.Struct):
     fault_outcomes: list[FaultOutcome] = []
     load_stopped: float = math.inf  # The final evidence is collected from then until `finished`.
     are_placements_listed: bool = True  # False if the API gave no final list of guests.
+    machines: dict[str, int] = {}  # By node.
 
 
 class History(msgspec.Struct):
@@ -338,6 +374,9 @@ class History(msgspec.Struct):
     evidence: list[GuestEvidence] = []
     bulk: list[BulkEvidence] = []
     stolen_periods: list[StolenPeriod] = []
+    control_records: list[ControlRecord] = []
+    machine_samples: list[MachineSample] = []
+    program_samples: list[ProgramSample] = []
     server_states: list[ServerState] = []
     initial_states: list[ServerState] = []
     calls: list[ApiCall] = []

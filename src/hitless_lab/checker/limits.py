@@ -9,6 +9,7 @@ MAX_MIGRATION_PAUSE_S = 0.5
 MIN_WORK_RATIO = 0.5
 WORK_WINDOW_S = 5.0
 PING_TIMEOUT_S = 1.0
+STALL_THRESHOLD_S = 0.02  # Shorter round trips are scheduling noise, and are not summed.
 MAX_CONNECTION_STALL_S = 5.0  # Covers two retransmitted SYNs; G5 is the check for single losses.
 MAX_RULE_DELAY_S = 5.0
 MAX_WRITE_OUTAGE_S = 5.0

@@ -64,7 +64,7 @@ def check_linearizability(timeline: Timeline, faults: FaultModel) -> Iterator[Fi
         if server_id in known_ids:
             findings = (*_check_order(record), *_check_values(record))
             for promise, time, detail in findings[:3]:
-                yield Finding(promise, time, f"server {server_id}: {detail}")
+                yield Finding(promise, time, f"server {server_id}: {detail}", is_wrong_answer=True)
         elif labels := unresolved_labels & {state.label for state in record.first_seen}:
             unresolved_labels -= labels
         elif record.first_seen:
@@ -211,4 +211,4 @@ def _check_replays(history: History) -> Iterator[Finding]:
             and call.states != first_states.get((call.label, call.priority))
         ):
             detail = f"a repeated update of server {call.server_id} got a different response"
-            yield Finding("A1", call.finished, detail)
+            yield Finding("A1", call.finished, detail, is_wrong_answer=True)

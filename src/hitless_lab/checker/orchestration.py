@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
 from hitless_lab.checker.faults import FaultModel
-from hitless_lab.checker.findings import Finding
+from hitless_lab.checker.findings import Finding, describe_missed_deadline
 from hitless_lab.checker.history import Process
 from hitless_lab.checker.limits import MAX_PAUSE_REACTION_S, MAX_TAKEOVER_S, MAX_WRITE_OUTAGE_S
 from hitless_lab.checker.timeline import (
@@ -221,7 +221,9 @@ def check_takeovers(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]
     """O1: another leader answers in time."""
     for start, end in list_takeovers(timeline, faults):
         if end - start > MAX_TAKEOVER_S:
-            yield Finding("O1", start, f"no leader answered for {end - start:.1f} s")
+            detail = f"no leader answered for {end - start:.1f} s"
+            delay = describe_missed_deadline(start, start + MAX_TAKEOVER_S, end)
+            yield Finding("O1", start, detail, delays=(delay,))
 
 
 def _find_excess(intervals: Iterable[Interval], limit: int) -> float | None:

@@ -3,10 +3,11 @@
 import bisect
 import itertools
 from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from hitless_lab.checker.coverage import MAX_DISK_READ_INTERVAL_S, NEW_GUEST_GRACE_S, ProbeCoverage
 from hitless_lab.checker.faults import FaultModel
-from hitless_lab.checker.findings import MISSING_EVIDENCE, Finding
+from hitless_lab.checker.findings import MISSING_EVIDENCE, Delay, Finding
 from hitless_lab.checker.history import UNANSWERED, ExchangeKind, GuestEvidence
 from hitless_lab.checker.limits import (
     MAX_HANDOFF_PAUSE_S,
@@ -14,6 +15,7 @@ from hitless_lab.checker.limits import (
     MIN_WORK_RATIO,
     PING_TIMEOUT_S,
     SAMPLING_INTERVAL_S,
+    STALL_THRESHOLD_S,
     WORK_WINDOW_S,
 )
 from hitless_lab.checker.timeline import (
@@ -25,11 +27,36 @@ from hitless_lab.checker.timeline import (
     overlaps_any,
 )
 
-STALL_THRESHOLD_S = 0.02  # Shorter round trips are scheduling noise, and are not summed.
 MAX_HANDOFF_DURATION_S = 2.0  # How far before the predecessor's exit a handoff can begin.
 # A QEMU handoff includes the replacement of the process, which follows the switch.
 MAX_REPLACEMENT_DELAY_S = 15.0
 REPLACEMENT_WARM_UP_S = 0.05
+
+
+class _Stall(NamedTuple):
+    duration_s: float
+    time: float
+    source: str
+    delay: Delay
+
+
+def _create_stall(delay: Delay, source: str) -> _Stall:
+    return _Stall(delay.duration_s, delay.start, source, delay)
+
+
+def _describe_handoff_pause(evidence: GuestEvidence, handoff: Interval, pause_s: float) -> _Stall:
+    """Its delay lasts from the first to the last slow ping, if the pause is over the limit."""
+    start, end = handoff
+    if pause_s > MAX_HANDOFF_PAUSE_S:
+        pings = zip(*_get_pings(evidence, handoff), strict=True)
+        slow = [(sent, sent + delay_s) for sent, delay_s in pings if delay_s > STALL_THRESHOLD_S]
+        start, end = slow[0][0], max(received for _, received in slow)
+    delay = Delay(start, end, pause_s, MAX_HANDOFF_PAUSE_S, "network")
+    is_loss = pause_s >= PING_TIMEOUT_S and any(
+        round_trip_s == UNANSWERED and start <= sent <= end
+        for sent, round_trip_s in zip(*evidence.get_pings(), strict=True)
+    )
+    return _Stall(pause_s, handoff.start, "pings", delay._replace(is_loss=is_loss))
 
 
 def sum_stalls(times: Sequence[float], round_trips: Sequence[float]) -> float:
@@ -141,7 +168,7 @@ class PauseAnalysis:
             probed = Interval(
                 max(present.start, evidence.first_reply_at + NEW_GUEST_GRACE_S), present.end
             )
-            pauses: list[tuple[float, float, str]] = []  # Duration, time and source.
+            pauses: list[_Stall] = []
             chain = timeline.guest_chains[guest_id]
             is_replaced = any(a is process and b.node == host for a, b in itertools.pairwise(chain))
             for handoff in handoffs:
@@ -151,7 +178,7 @@ class PauseAnalysis:
                         handoff = Interval(handoff.start, present.end + REPLACEMENT_WARM_UP_S)
                     if timeline.guests[guest_id].coarse_probes:
                         pause_s = self._measure_coarsely(guest_id, handoff)
-                        pauses.append((pause_s, handoff.start, "pings"))
+                        pauses.append(_describe_handoff_pause(evidence, handoff, pause_s))
                         continue
                     pause_s = self._measure_handoff(guest_id, handoff)
                     window = next((m for m in maintenances if m.overlaps(*handoff)), handoff)
@@ -162,16 +189,17 @@ class PauseAnalysis:
                     self.coverage.add_handoff(host, evidence, handoff, window)
                     if self._has_finest_probes(guest_id, handoff):
                         self.handoff_pauses_s.append(pause_s)
-                    pauses.append((pause_s, handoff.start, "pings"))
+                    pauses.append(_describe_handoff_pause(evidence, handoff, pause_s))
             for item in (*maintenances, *handoffs):
                 if present.overlaps(*item):
                     window = Interval(max(item.start, present.start), min(item.end, present.end))
                     pauses += self._list_long_stalls(guest_id, window, exempt)
-            if pauses := [item for item in pauses if item[0] > MAX_HANDOFF_PAUSE_S]:
-                (pause_s, time, source), last_time = max(pauses), max(item[1] for item in pauses)
+            if pauses := [item for item in pauses if item.duration_s > MAX_HANDOFF_PAUSE_S]:
+                pause_s, time, source, _ = max(pauses)
+                last_time, delays = max(x.time for x in pauses), tuple(x.delay for x in pauses)
                 detail = f"guest {guest_id} on {host} was paused for {pause_s * 1000:.0f} ms"
                 detail += f" ({source})"
-                self.findings.append(Finding("G4", time, detail, guest_id, last_time))
+                self.findings.append(Finding("G4", time, detail, guest_id, last_time, delays))
 
     def _has_finest_probes(self, guest_id: str, handoff: Interval) -> bool:
         """Coarser probes understate a short pause, and would dilute the percentiles."""
@@ -200,9 +228,12 @@ class PauseAnalysis:
                     if window.end in switchovers and pause_s is not None:
                         self.migration_pauses_s.append(pause_s)
                 self._check_work(guest_id, window)
-            if stalls and (worst := max(stalls))[0] > MAX_MIGRATION_PAUSE_S:
-                detail = f"a migration paused guest {guest_id} for {worst[0] * 1000:.0f} ms"
-                self.findings.append(Finding("G7", worst[1], f"{detail} ({worst[2]})", guest_id))
+            if stalls := [item for item in stalls if item.duration_s > MAX_MIGRATION_PAUSE_S]:
+                pause_s, time, source, _ = max(stalls)
+                detail = f"a migration paused guest {guest_id} for {pause_s * 1000:.0f} ms"
+                delays = tuple(x.delay._replace(limit_s=MAX_MIGRATION_PAUSE_S) for x in stalls)
+                finding = Finding("G7", time, f"{detail} ({source})", guest_id, delays=delays)
+                self.findings.append(finding)
 
     def _measure_handoff(self, guest_id: str, handoff: Interval) -> float:
         """Return the pause that the pings show, and report gaps that could hide a violation."""
@@ -245,8 +276,8 @@ class PauseAnalysis:
 
     def _list_long_stalls(
         self, guest_id: str, window: Interval, exempt: list[Interval]
-    ) -> Iterator[tuple[float, float, str]]:
-        """Yield the duration, time and source of each stall above the handoff limit."""
+    ) -> Iterator[_Stall]:
+        """Yield each stall above the handoff limit."""
         evidence, limit_s = self._timeline.evidence[guest_id], MAX_HANDOFF_PAUSE_S
         times, round_trips = evidence.get_pings()
         # A probe that was still outstanding when the window began counts too.
@@ -260,7 +291,8 @@ class PauseAnalysis:
                 and sent + delay_s > window.start
                 and not overlaps_any(exempt, sent, sent + limit_s)
             ):
-                yield delay_s, sent, "pings"
+                delay = Delay.from_duration(sent, delay_s, limit_s, "network")
+                yield _create_stall(delay._replace(is_loss=round_trips[index] < 0), "pings")
         for period, _, sample in list_status_periods(evidence.statuses):
             if (
                 sample.sampled
@@ -268,19 +300,25 @@ class PauseAnalysis:
                 and period.overlaps(*window)
                 and not overlaps_any(exempt, *period)
             ):
-                yield sample.max_gap_s, period.start, "its own clock"
+                delay = Delay(*period, sample.max_gap_s, limit_s, "host")
+                yield _create_stall(delay, "its own clock")
         for prober_id, period, delay_s in self._peer_samples.get(guest_id, []):
             own_pauses = self._faults.get_network_windows(prober_id)
             own_pauses += self._timeline.get_migration_intervals(prober_id)
             if period.overlaps(*window) and not overlaps_any(exempt + own_pauses, *period):
-                yield delay_s, period.start, f"pings from guest {prober_id}"
+                # The probe can have been sent before the period in which its reply came.
+                delay = Delay(
+                    period.start - delay_s, period.end, delay_s, limit_s, "network", prober_id
+                )
+                yield _Stall(delay_s, period.start, f"pings from guest {prober_id}", delay)
         disk_exempt = exempt + self._faults.get_disk_windows(guest_id)
         for item in evidence.get_exchanges():
             # Not writes: their latency includes the storage server's own flush.
             if item.latency_s > limit_s and item.kind == ExchangeKind.READ_BLOCK:
                 period = Interval(item.sent, item.sent + item.latency_s)
                 if period.overlaps(*window) and not overlaps_any(disk_exempt, *period):
-                    yield item.latency_s, item.sent, "a disk read"
+                    delay = Delay(*period, item.latency_s, limit_s, "disk")
+                    yield _create_stall(delay, "a disk read")
 
     def _check_work(self, guest_id: str, window: Interval) -> None:
         """The baseline is one unit of work in each sampling interval, which no guest exceeds."""
@@ -310,5 +348,7 @@ class PauseAnalysis:
                 lost_s += deficit_s * min(remaining_s / max(period.end - period.start, 1e-9), 1)
             if (ratio := 1 - lost_s / WORK_WINDOW_S) < MIN_WORK_RATIO:
                 detail = f"guest {guest_id} did {ratio:.0%} of its work in {WORK_WINDOW_S:g} s"
-                self.findings.append(Finding("G7", first.start, detail, guest_id))
+                limit_s = (1 - MIN_WORK_RATIO) * WORK_WINDOW_S
+                delay = Delay(first.start, first.start + WORK_WINDOW_S, lost_s, limit_s, "host")
+                self.findings.append(Finding("G7", first.start, detail, guest_id, delays=(delay,)))
                 return

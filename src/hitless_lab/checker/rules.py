@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from hitless_lab.checker.faults import FaultModel
-from hitless_lab.checker.findings import Finding
+from hitless_lab.checker.findings import Finding, describe_missed_deadline
 from hitless_lab.checker.history import format_rule, format_translation
 from hitless_lab.checker.limits import MAX_RULE_DELAY_S, TOGGLED_PORTS
 from hitless_lab.checker.timeline import Timeline, get_lifetime, overlaps_any
@@ -45,9 +45,9 @@ def _check_changes(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             yield Finding("G8", change.checked_until, detail, guest_id)
         if applied_at is None:
             if not _is_isolated(timeline, faults, guest_id, start, change.checked_until):
-                yield Finding(
-                    "G8", change.checked_until, f"{name} took over {MAX_RULE_DELAY_S:g} s", guest_id
-                )
+                detail, end = f"{name} took over {MAX_RULE_DELAY_S:g} s", change.checked_until
+                delay = describe_missed_deadline(start, start + MAX_RULE_DELAY_S, end)
+                yield Finding("G8", end, detail, guest_id, delays=(delay,))
         elif change.reachable != change.permitted:
             windows = faults.get_network_windows(guest_id)
             if change.reachable or not overlaps_any(windows, applied_at, applied_at):

@@ -20,6 +20,8 @@ def list_longest_periods(timeline: Timeline) -> list[StolenPeriod]:
 
 def describe_stolen_time(timeline: Timeline, time: float) -> str:
     """Return a suffix for the detail of a finding at `time`."""
+    if any(timeline.run.machines.values()):  # Among many machines, some CPU is always stolen.
+        return ""
     periods = timeline.history.stolen_periods
     times_ms = [p.max_stolen_ms for p in periods if p.start_s - _MARGIN_S <= time <= p.end_s]
     return f" [a CPU was stolen for {max(times_ms)} ms within {_MARGIN_S:g} s]" if times_ms else ""

@@ -139,6 +139,7 @@ class Timeline:
         self.soak_s = 0.0
         self._removals: dict[str, float] = {}  # When each "NODE" or "NODE/COMPONENT" was removed.
         self.migrating_guest_ids: set[str] = set()  # At the end of the run.
+        self.entries = list(_correct_clock_skew(history))
         self._read_journal()
         periods: list[PausePeriod | OperationPeriod] = [*self.pauses, *self.operations]
         for period in periods:
@@ -253,7 +254,7 @@ class Timeline:
         return chain
 
     def _read_journal(self) -> None:
-        end, entries = self.run.finished, list(_correct_clock_skew(self.history))
+        end, entries = self.run.finished, self.entries
         self.soak_s = measure_soak_s(entries, end)
         harmed_nodes, removed_names = set[str](), set[str]()
         for entry in entries:

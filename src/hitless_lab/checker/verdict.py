@@ -2,7 +2,6 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable
 
 from hitless_lab.checker import (
     api,
@@ -10,21 +9,23 @@ from hitless_lab.checker import (
     capacity,
     guests,
     linearizability,
+    machines,
     orchestration,
     probe_guests,
     rules,
     stolen_time,
     versions,
 )
+from hitless_lab.checker.control import ControlAnalysis
 from hitless_lab.checker.faults import FaultModel
-from hitless_lab.checker.findings import MISSING_EVIDENCE, Finding
+from hitless_lab.checker.findings import MISSING_EVIDENCE
 from hitless_lab.checker.history import ExchangeKind, History
 from hitless_lab.checker.limits import MAX_WATCHER_DELAY_S
 from hitless_lab.checker.pauses import PauseAnalysis
-from hitless_lab.checker.timeline import Timeline
-from hitless_lab.report import Operation, Pause, Report, Violation, decide_result, summarize_values
+from hitless_lab.checker.timeline import Interval, Timeline
+from hitless_lab.checker.violations import list_violations
+from hitless_lab.report import Operation, Pause, Report, decide_result, summarize_values
 
-MAX_DETAILS_PER_PROMISE = 8
 CHECKS = (
     guests.check_executions,
     guests.check_contents,
@@ -69,7 +70,8 @@ def build_report(history: History) -> Report:
         findings = [finding for finding in findings if not analysis.is_excused(finding)]
         findings += analysis.list_findings()
         defect_figures = analysis.summarize_figures()
-    violations = _format_findings(timeline, findings)
+    control = ControlAnalysis(timeline)
+    violations, counts = list_violations(timeline, control, findings)
     invalid_reasons = [item.detail for item in violations if item.promise == MISSING_EVIDENCE]
     invalid_reasons += history.observer_errors
     if (delay_s := max(history.watcher_delays_s, default=0)) > MAX_WATCHER_DELAY_S:
@@ -83,6 +85,11 @@ def build_report(history: History) -> Report:
     operations, takeovers = timeline.operations, orchestration.list_takeovers(timeline, faults)
     maintenances = timeline.list_maintenances("host")
     neighbours = bulk.list_neighbour_round_trips(timeline, faults) if history.bulk else ()
+    timing, usages = None, []
+    if summary := machines.summarize_first_operation(timeline):
+        start, timing = summary
+        end = start + machines.get_p90_done_s(timing, len(run.hosts))
+        usages = machines.measure_machines(timeline, Interval(start, end))
     return Report(
         result=result,
         final_state=run.final_state,
@@ -92,7 +99,13 @@ def build_report(history: History) -> Report:
         soak_s=round(timeline.soak_s, 3),
         paused_s=round(sum(item.end - item.start for item in timeline.pauses), 3),
         lower_bound_s=capacity.get_lower_bound_s(timeline),
+        eligible_hosts_done_s=timing.hosts_done_s if timing else None,
+        slot_time_ratios=timing.slot_time_ratios if timing else None,
+        timing=timing,
+        machines=usages,
         violations=violations,
+        violation_counts=dict(counts),
+        unshared_violation_count=counts.total() - counts["shared_timing"],
         invalid_reasons=invalid_reasons,
         pauses=[
             Pause(reason, subject, round(item.end - reported, 3))
@@ -113,6 +126,7 @@ def build_report(history: History) -> Report:
         host_maintenance_ms=summarize_values((m.end - m.start) * 1000 for m in maintenances),
         pings=guests.count_pings(timeline, faults),
         api=api.summarize_requests(timeline),
+        control=control.summarize_probes(),
         stolen_periods=stolen_time.list_longest_periods(timeline),
         bulk_loads=bulk.summarize_loads(timeline),
         max_neighbour_round_trip_ms=max((round(item[0], 3) for item in neighbours), default=None),
@@ -129,22 +143,6 @@ def build_report(history: History) -> Report:
         scenario=run.scenario.name,
         seed=run.scenario.seed,
     )
-
-
-def _format_findings(timeline: Timeline, findings: Iterable[Finding]) -> list[Violation]:
-    """Return the earliest findings of each promise, and the number of the others."""
-    counts, violations = Counter[str](), []
-    for promise, time, detail, *_ in sorted(findings):
-        counts[promise] += 1
-        if counts[promise] <= MAX_DETAILS_PER_PROMISE:
-            suffix = stolen_time.describe_stolen_time(timeline, time)
-            violations.append(
-                Violation(promise, f"at {timeline.format_time(time)}: {detail}{suffix}")
-            )
-    for promise, count in counts.items():
-        if count > MAX_DETAILS_PER_PROMISE:
-            violations.append(Violation(promise, f"and {count - MAX_DETAILS_PER_PROMISE} more"))
-    return sorted(violations, key=lambda item: item.promise)
 
 
 def _count_probes(timeline: Timeline) -> dict[str, int]:

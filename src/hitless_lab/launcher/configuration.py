@@ -51,8 +51,11 @@ def describe_lab(
     credentials: LabCredentials,
     machines: tuple[str, ...],
     machine: int,
+    probe_machine_count: int = 0,
 ) -> LabDescription:
-    nodes = topology.plan_nodes(scenario, layout, directory, max(1, len(machines)))
+    nodes = topology.plan_nodes(
+        scenario, layout, directory, max(1, len(machines)), probe_machine_count
+    )
     site = topology.describe_site(scenario, nodes)
     tenant_ids = [f"tenant-{index}" for index in range(scenario.api.tenant_count)]
     return LabDescription(
@@ -70,6 +73,7 @@ def describe_lab(
         release_key=str(directory / "release.pub"),
         machines=machines,
         machine=machine,
+        probe_machine_count=probe_machine_count,
         tenants=tuple(LabTenant(name, credentials.derive_token(name)) for name in tenant_ids),
     )
 

@@ -60,6 +60,7 @@ class LaunchOptions:
     timeout_s: float | None = None  # For each phase of the start. Default: from the lab's size.
     machines: tuple[str, ...] = ()
     machine: int = 0
+    probe_machine_count: int = 0
     credentials: LabCredentials | None = None
 
 
@@ -88,7 +89,13 @@ async def open_lab(scenario: Scenario, options: LaunchOptions) -> AsyncIterator[
     check_limits(scenario, layout)
     credentials = options.credentials or create_credentials()
     description = configuration.describe_lab(
-        scenario, layout, directory, credentials, options.machines, options.machine
+        scenario,
+        layout,
+        directory,
+        credentials,
+        options.machines,
+        options.machine,
+        options.probe_machine_count,
     )
     check_machine(description, layout)
     _claim_directory(description)

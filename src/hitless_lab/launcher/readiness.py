@@ -60,7 +60,10 @@ async def wait_for_members(
 
 
 async def wait_for_services(description: LabDescription, timeout_s: float) -> None:
-    """Wait until each replica streams, every member is registered, and each proxy answers."""
+    """Wait until each replica streams, the members are registered, and each proxy answers.
+
+    Only machine 0 waits for the members of other machines.
+    """
     control_nodes = description.get_nodes("control")
 
     async def check_database() -> str:
@@ -78,7 +81,8 @@ async def wait_for_services(description: LabDescription, timeout_s: float) -> No
         await wait_until_resolved(check_database, timeout_s)
     finally:
         await database.close()
-    await wait_for_members(description, description.nodes, timeout_s)
+    nodes = description.get_local_nodes() if description.machine else description.nodes
+    await wait_for_members(description, nodes, timeout_s)
     async with create_api_client(description) as api:
         await wait_until_resolved(check_api, timeout_s)
 

@@ -36,9 +36,13 @@ _GUESTS_PER_NBD_SERVER = 1000
 
 
 def plan_nodes(
-    scenario: Scenario, layout: Layout, directory: Path, machine_count: int
+    scenario: Scenario,
+    layout: Layout,
+    directory: Path,
+    machine_count: int,
+    probe_machine_count: int = 0,
 ) -> tuple[LabNode, ...]:
-    """Each machine has a client. With several machines, the first one has nothing else."""
+    """Each machine has a client. With several, the first and the probe machines have no more."""
     nodes = [create_node(directory, "client", index, index) for index in range(machine_count)]
     fleet = scenario.fleet
     server_counts: dict[Role, int] = {
@@ -46,7 +50,7 @@ def plan_nodes(
         "storage": 1,
         "network": fleet.network_node_count,
     }
-    available = list(range(1, machine_count)) or [0]
+    available = list(range(1 + probe_machine_count, machine_count)) or [0]
     machines = itertools.cycle(available)
     for role, count in server_counts.items():
         nodes += [create_node(directory, role, index, next(machines)) for index in range(count)]

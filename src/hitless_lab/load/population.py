@@ -11,12 +11,12 @@ from hitless_lab.checker.history import Guest, History, format_rule
 from hitless_lab.description import LabDescription, LabGuest
 from hitless_lab.guests import build_planned_rules
 from hitless_lab.load.traffic import ApiTraffic
-from hitless_lab.probes.shard import ProbeShard
+from hitless_lab.probes.shard import ProbeShard, Shard
 from hitless_lab.probes.watcher import ProcessWatcher
 from hitless_lab.probes.worker import ObserverTasks, Worker
 from hitless_lab.scenario_values import DEFAULT_POOL
 
-INITIAL_BATCH_SIZE = 150
+INITIAL_BATCH_SIZE = 150  # For each machine that probes.
 # Guests of one host for one shard, which the fast probes of a whole host would saturate.
 MAX_GROUP_SIZE = 4
 BATCH_TIMEOUT_S = 1
@@ -49,18 +49,18 @@ class Population:
         description: LabDescription,
         history: History,
         traffic: Worker[ApiTraffic],
-        shards: Sequence[Worker[ProbeShard]],
+        shards: Sequence[Shard],
         watcher: Worker[ProcessWatcher],
     ) -> None:
         self.guests: dict[str, Guest] = {}  # Those that are not being deleted.
-        self.shards_by_guest: dict[str, Worker[ProbeShard]] = {}
+        self.shards_by_guest: dict[str, Shard] = {}
         self._description = description
         self._scenario = description.scenario
         self._history = history
         self._traffic = traffic
         self._shards = shards
         self._watcher = watcher
-        self._guest_counts: Counter[Worker[ProbeShard]] = Counter()
+        self._guest_counts: Counter[Shard] = Counter()
         self._tasks = ObserverTasks(history)
         self._running: set[asyncio.Task[None]] = set()
         self._stopping = asyncio.Event()
@@ -80,7 +80,7 @@ class Population:
         for guests in guests_by_host.values():
             await self._add_guests(guests)
             batch_size += len(guests)
-            if batch_size >= INITIAL_BATCH_SIZE:
+            if batch_size >= INITIAL_BATCH_SIZE * max(self._description.probe_machine_count, 1):
                 batch_size = 0
                 await asyncio.gather(
                     *(
@@ -128,12 +128,15 @@ class Population:
         """`guests` are those of one host."""
         self._history.guests += guests
         phase_s = random.random() * self._scenario.probes.ping_interval_s
-        for start in range(0, len(guests), MAX_GROUP_SIZE):
-            group = guests[start : start + MAX_GROUP_SIZE]
+
+        async def add_group(group: Sequence[Guest]) -> None:
             shard = min(self._shards, key=self._guest_counts.__getitem__)
             self._guest_counts[shard] += len(group)
             await shard.call(ProbeShard.add_guests, group, phase_s)
             self.shards_by_guest |= {guest.guest_id: shard for guest in group}
+
+        starts = range(0, len(guests), MAX_GROUP_SIZE)
+        await asyncio.gather(*(add_group(guests[i : i + MAX_GROUP_SIZE]) for i in starts))
         self.guests |= {guest.guest_id: guest for guest in guests}
 
     async def _repeat(self, rate_per_s: float, action: Callable[[], Awaitable[None]]) -> None:

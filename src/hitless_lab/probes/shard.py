@@ -17,11 +17,11 @@ from hitless_lab.checker.history import UNANSWERED, Guest, History, save_history
 from hitless_lab.checker.limits import MIN_PEER_AGE_S, PING_TIMEOUT_S
 from hitless_lab.description import LabDescription
 from hitless_lab.guest import protocol
-from hitless_lab.probes.remote import RemoteMachine, read_volume_prefix
+from hitless_lab.probes.remote import RemoteMachine, RemoteShard, read_volume_prefix
 from hitless_lab.probes.schedule import align_time, compute_next_due
 from hitless_lab.probes.session import FINAL_CHECK_TIMEOUT_S, GuestSession
 from hitless_lab.probes.sockets import create_socket, get_drop_count, receive_data
-from hitless_lab.probes.worker import ObserverTasks
+from hitless_lab.probes.worker import ObserverTasks, Worker
 
 IDLE_TICK_S = 0.01
 BOOT_PROBE_INTERVAL_S = 0.05
@@ -56,6 +56,7 @@ class PingCounters(NamedTuple):
 class ProbeShard:
     def __init__(self, description: LabDescription, name: str, tls: TlsConfig) -> None:
         self._directory, self._name = description.directory, name
+        self._machine = description.machine
         self._probes = description.scenario.probes
         self._storage = storage = description.get_nodes("storage")[0]
         self._storage_machine = None
@@ -93,6 +94,7 @@ class ProbeShard:
         first_index = len(self._sessions)
         for index, guest in enumerate(guests, first_index):
             session = GuestSession(guest, index, self._probes, phase_s, self._tasks)
+            session.evidence.machine = self._machine
             self._sessions.append(session)
             self._sessions_by_id[guest.guest_id] = session
             self._booting.add(session)
@@ -101,7 +103,7 @@ class ProbeShard:
 
     async def wait_until_connected(self, timeout_s: float) -> list[str]:
         """Return the IDs of the guests that are still unresponsive after `timeout_s`."""
-        sessions = [session for session in self._sessions if not session.stopping]
+        sessions = [x for x in self._sessions if not (x.stopping or x.connected.is_set())]
         deadline = time.monotonic() + timeout_s
         for session in sessions:
             await wait_for_event(session.connected, deadline - time.monotonic())
@@ -361,3 +363,6 @@ class ProbeShard:
             evidence.first_reply_at = received
             evidence.nonces[nonce] = received
             session.start()
+
+
+Shard = Worker[ProbeShard] | RemoteShard

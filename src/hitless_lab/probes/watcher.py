@@ -85,6 +85,10 @@ class ProcessWatcher:
         if guest_id not in self._guest_hosts:
             self._scan(is_final=True)
 
+    async def count_processes(self) -> tuple[int, int]:
+        """Return how many processes were found, and how many of them have exited."""
+        return len(self._history.processes), len(self._history.processes) - len(self._running)
+
     async def list_processes(self) -> list[Process]:
         return self._history.processes
 

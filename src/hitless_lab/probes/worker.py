@@ -26,7 +26,7 @@ from hitless_lab.time_slice import shorten_time_slice
 P = ParamSpec("P")
 T = TypeVar("T")
 ObserverT = TypeVar("ObserverT")
-_CALL_TIMEOUT_S = 600
+CALL_TIMEOUT_S = 600
 _CREATE_METHOD = "__init__"
 _NICENESS = -10  # An observer that waits for a core sends late, which leaves gaps in the evidence.
 
@@ -67,7 +67,7 @@ class Worker(Generic[ObserverT]):
             )
         _, peer = await asyncio.get_running_loop().create_unix_connection(Peer, sock=parent)
         await peer.call(
-            _CREATE_METHOD, pickle.dumps((factory, arguments)), timeout_s=_CALL_TIMEOUT_S
+            _CREATE_METHOD, pickle.dumps((factory, arguments)), timeout_s=CALL_TIMEOUT_S
         )
         return cls(process, peer)
 
@@ -78,7 +78,7 @@ class Worker(Generic[ObserverT]):
         **keywords: P.kwargs,
     ) -> T:
         body = pickle.dumps((arguments, keywords))
-        reply = await self._peer.call(method.__name__, body, timeout_s=_CALL_TIMEOUT_S)
+        reply = await self._peer.call(method.__name__, body, timeout_s=CALL_TIMEOUT_S)
         return cast(T, pickle.loads(reply))
 
     async def close(self) -> None:
