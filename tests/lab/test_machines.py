@@ -11,7 +11,10 @@ import tomllib
 
 import pytest
 
+from hitless_lab.description import load_description
 from hitless_lab.launcher.control import get_supervisor_pid
+from hitless_lab.processes import list_processes
+from hitless_lab.report import load_report
 from tests.support.lab import LAB_COMMAND, SCENARIO_DIRECTORY, run_lab_command, write_scenario
 
 ADDRESSES = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
@@ -130,3 +133,54 @@ def test_first_machine_injects_host_faults_on_the_others(tmp_path, machine_prefi
     times = [[json.loads(line)["time"] for line in log.splitlines()] for log in boot_logs]
     reboot_durations_s = sorted(events[2] - events[1] for events in times if len(events) > 2)
     assert reboot_durations_s[-2] < 4 < reboot_durations_s[-1]
+
+
+@pytest.mark.lab
+def test_control_does_not_share_a_stall_of_250_ms_in_a_handoff(tmp_path, machine_prefixes):
+    """Machine 1 probes the guests, and machine 2 has the cloud."""
+    fleet = {"control_node_count": 1, "network_node_count": 1}
+    scenario = write_scenario(tmp_path, "smoke", warmup_s=1, fleet=fleet)
+    directories = [tmp_path / f"machine-{index}" for index in range(3)]
+    report_path = tmp_path / "report.json"
+    run_lab_command("credentials", tmp_path / "credentials")
+
+    def start_machine(index):
+        options = ("--machines", ",".join(ADDRESSES), "--machine", index, "--probe-machines", 1)
+        options += ("--credentials", tmp_path / "credentials", "--directory", directories[index])
+        command = ("up",) if index else ("run", "--report", report_path)
+        run_lab_command(
+            *command,
+            scenario,
+            *options,
+            prefix=machine_prefixes[index],
+            expected_code=0 if index else 1,
+        )
+
+    def list_hypervisors(release):
+        processes = list_processes(load_description(directories[2]), "host-1")
+        return [p for p in processes if (p.component, p.release) == ("hypervisor", release)]
+
+    try:
+        with concurrent.futures.ThreadPoolExecutor(3) as executor:
+            run, *others = (executor.submit(start_machine, index) for index in range(3))
+            for future in others:
+                future.result()
+            while not (run.done() or list_hypervisors("2")):
+                time.sleep(0.02)
+            guest_ids = {item.guest_id for item in load_description(directories[0]).guests}
+            processes = list_processes(load_description(directories[2]), "host-1")
+            guest = next(item for item in processes if item.guest_id in guest_ids)
+            while not run.done() and list_hypervisors("1"):
+                os.kill(guest.pid, signal.SIGSTOP)
+                time.sleep(0.25)
+                os.kill(guest.pid, signal.SIGCONT)
+    finally:
+        for directory in directories:
+            run_lab_command("down", "--directory", directory)
+    report = load_report(report_path)
+    assert report.result == "fail", report
+    kinds = [v.kind for v in report.violations if v.promise == "G4" and guest.guest_id in v.detail]
+    assert kinds == ["timing"], report
+    assert report.control.sent_count > 0
+    assert [item.role for item in report.machines][:2] == ["client", "probes"]
+    assert "90% DONE" in run_lab_command("time-table", report_path).stdout

@@ -126,7 +126,10 @@ class ProbeCoverage:
                 duration_s -= after.max_gap_s  # Its own pause, which G4 or G7 permits and limits.
             sent_count = after.peer_sent_count - before.peer_sent_count
             mean_interval_s = duration_s / (sent_count + 1)
-            if before.peer_id and mean_interval_s <= self.max_interval_s:
+            if before.peer_id and (
+                mean_interval_s <= self.max_interval_s
+                or (sent_count and self._faults.is_slowed(prober.guest_id, period))
+            ):
                 self._peer_periods[before.peer_id].append(period)
                 if period.contains(prober.stopped_at):
                     self._prober_deletes[before.peer_id].append(prober.stopped_at)

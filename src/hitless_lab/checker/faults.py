@@ -40,6 +40,7 @@ class FaultModel:
         self._timeline = timeline
         self._guest_windows: dict[str, list[Interval]] = defaultdict(list)
         self._disk_windows: dict[str, list[Interval]] = defaultdict(list)
+        self._slow_windows: dict[str, list[Interval]] = defaultdict(list)
         self._gateway_windows: list[Interval] = []
         self._storage_windows: list[Interval] = []
         self._node_windows: dict[str, list[Interval]] = defaultdict(list)
@@ -54,6 +55,8 @@ class FaultModel:
             if fault.action in _DISRUPTIVE_ACTIONS:
                 for node in fault.nodes:
                     self._add_fault(fault, node, timeline.run.roles.get(node, ""))
+            elif fault.action == "slow_host":
+                self._add_slow_hosts(fault)
             elif fault.action in _API_LOAD_ACTIONS:
                 self.refusal_windows.append(get_fault_window(fault, API_RECOVERY_S))
         defect = resolve_defect(timeline.run.scenario.upgrade.defect)
@@ -68,6 +71,10 @@ class FaultModel:
     def get_disk_windows(self, guest_id: str) -> list[Interval]:
         own_windows = self._disk_windows.get(guest_id, [])
         return self.get_network_windows(guest_id) + self._storage_windows + own_windows
+
+    def is_slowed(self, guest_id: str, window: Interval) -> bool:
+        """Whether `slow_host` kept the guest from its work and its probes of other guests."""
+        return overlaps_any(self._slow_windows.get(guest_id, ()), *window)
 
     def get_delivery_windows(self, nodes: set[str]) -> list[Interval]:
         """Return when a change of desired state may not reach `nodes`."""
@@ -148,6 +155,15 @@ class FaultModel:
             serving = process in timeline.guest_chains[guest_id][-1:]
             if fault.action == "power_loss" and serving and lifetime.end < math.inf:
                 self.lost_guests[guest_id] = window.start
+
+    def _add_slow_hosts(self, fault: Fault) -> None:
+        window = get_fault_window(fault, 0)
+        for node in fault.nodes:
+            for process in self._timeline.host_processes.get(node, []):
+                start, end = get_lifetime(process)
+                if window.overlaps(start, end):
+                    slowed = Interval(max(start, window.start), min(end, window.end))
+                    self._slow_windows[process.guest_id].append(slowed)
 
     def _add_defective_canary(self) -> None:
         """The defective hypervisor is a fault on the first host whose gate fails, and no other."""

@@ -339,6 +339,7 @@ class PauseAnalysis:
         ):
             detail = f"guest {guest_id} did not sample its clock during a migration"
             self.findings.append(Finding(MISSING_EVIDENCE, window.start, detail, guest_id))
+        deficits = [item for item in deficits if not self._faults.is_slowed(guest_id, item[0])]
         for index, (first, _) in enumerate(deficits):
             lost_s = 0.0
             for period, deficit_s in deficits[index:]:

@@ -122,9 +122,6 @@ def configure_node(
     network_path = node.config_directory / "network.batch"
     network_path.write_text("\n".join(network.list_node_commands(node)) + "\n")
     commands: list[tuple[str, ...]] = [("ip", "-batch", str(network_path))]
-    if node.host:
-        shaper = network.format_shaper("migration", node.host.migration_mib_per_s)
-        commands.append(("tc", *shaper.split()))
     libraries = clock.install_clock_skew(description, node)
     libraries += disks.install_sync_queue(description, node)
     environment = {"LD_PRELOAD": ":".join(libraries)} if libraries else {}

@@ -19,7 +19,7 @@ from hitless_lab.checker.limits import PING_TIMEOUT_S, STALL_THRESHOLD_S
 from hitless_lab.description import LabDescription
 from hitless_lab.probes.sockets import create_socket, receive_data
 
-LINK_ECHO_PORT = 7011
+LINK_ECHO_PORT = 7012
 MIN_INTERVAL_S = 0.02
 MAX_RECEIVED_PER_S = 1500  # On one machine, from all the others.
 _PRIORITY = 50
