@@ -16,7 +16,7 @@ _SERVICE_COMMAND = re.compile(rb"\0-m\0hitless(?:_cloud)?\.releases\.v\d+\.(\w+)
 _BUNDLE_PATH = re.compile(rb"(?:\A|\0)PYTHONPATH=[^\0:]*/([^\0/]+)-[0-9a-f]{16}/python\.zip")
 _OTHER_COMMANDS = {
     "node_agent": re.compile(rb"[\0/]hitless\0node\0serve\0"),
-    "descriptor_holder": re.compile(rb"\0-m\0hitless\.node\.holder\0"),
+    "descriptor_holder": re.compile(rb"\0-m\0hitless\.node\.(?:supervision\.)?holder\0"),
     "server": re.compile(rb"[\0/]hitless\0server\0"),
     "database_agent": re.compile(rb"\.failover\.service\0|/hitless\0database\0serve\0"),
     **{

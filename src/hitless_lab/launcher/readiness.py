@@ -14,14 +14,15 @@ from hitless_lab.description import LabDescription, LabError, LabNode
 from hitless_lab.guests import find_unresponsive_addresses
 from hitless_lab.launcher.bundles import get_bundle_path
 
-_POLL_INTERVAL_S = 0.2
+# A poll's interval is this share of the wait so far, within these bounds.
+_POLL_INTERVAL_RATIO, _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.03, 0.03, 0.5
 _RECENT_MEMBERS_SQL = """SELECT node, component FROM members JOIN heartbeats USING (incarnation)
 WHERE NOT exited AND received_at > now() - make_interval(secs => $1)"""
 
 
 async def wait_until_resolved(get_problem: Callable[[], Awaitable[str]], timeout_s: float) -> None:
     """Return once `get_problem` returns "". Raises LabError with the last problem."""
-    deadline = time.monotonic() + timeout_s
+    started_at = time.monotonic()
     while True:
         try:
             problem = await get_problem()
@@ -29,9 +30,10 @@ async def wait_until_resolved(get_problem: Callable[[], Awaitable[str]], timeout
             problem = f"{get_problem.__name__} failed with {type(error).__name__}: {error}"
         if not problem:
             return
-        if time.monotonic() >= deadline:
+        if (elapsed_s := time.monotonic() - started_at) >= timeout_s:
             raise LabError(f"the lab is not ready after {timeout_s:.0f} s: {problem}")
-        await asyncio.sleep(_POLL_INTERVAL_S)
+        interval_s = max(_POLL_INTERVAL_RATIO * elapsed_s, _MIN_POLL_INTERVAL_S)
+        await asyncio.sleep(min(interval_s, _MAX_POLL_INTERVAL_S))
 
 
 def _format_subjects(subjects: Collection[str], statement: str) -> str:

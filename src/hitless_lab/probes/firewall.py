@@ -79,8 +79,19 @@ async def read_installed_rules(nodes: Sequence[LabNode]) -> list[InstalledRules]
     async def read_node(node: LabNode) -> InstalledRules:
         async with slots:
             listed_at = time.time()
+            # To name a table's owner, nft reads every descriptor in /proc, so it gets the node's.
+            namespaces = (
+                f"--net={node.network_namespace}",
+                f"--mount={node.init_directory}/ns/mnt",
+            )
             process = await asyncio.create_subprocess_exec(
-                *node.command_prefix, "nft", "-n", "list", "ruleset", stdout=asyncio.subprocess.PIPE
+                "nsenter",
+                *namespaces,
+                "nft",
+                "-n",
+                "list",
+                "ruleset",
+                stdout=asyncio.subprocess.PIPE,
             )
             listing, _ = await process.communicate()
         return InstalledRules(node.name, sorted(set(parse_listing(listing.decode()))), listed_at)
