@@ -1,4 +1,4 @@
-# A restore brings back reservations that nothing releases (open)
+# A restore brings back reservations that nothing releases
 
 **Found by** a model-run test of the core (core4's leads), without a control run.
 
@@ -8,6 +8,6 @@ memory as claimed, also after `host uncordon`. By reading, creates that need thi
 **Cause.** Only a planner cancels a reservation that belongs to no drain, and none runs until the next drain or upgrade. The recovery cancels only those of the guests
 that it adopts.
 
-**Not tried.** Cancelling every reservation in the rebase looks sufficient, since a planner reserves again. It came too late to test beside a running drain.
+**Fix.** The rebase after lost commits cancels every migration that is still `reserved`. No agent has seen one, and a running drain reserves again.
 
-**Test.** `test_recovery_releases_a_restored_reservation` is expected to fail.
+**Test.** `test_recovery_releases_a_restored_reservation`.

@@ -14,9 +14,9 @@ class DistantConnection:
     def __init__(self):
         self.next_key, self.batch_sizes = 0, []
 
-    async def fetch(self, *_):
+    async def fetch(self, sql, *_):
         await asyncio.sleep(ROUND_TRIP_S)
-        return [(False, self.next_key, 10**9)]
+        return [] if "pg_replication_slots" in sql else [(False, self.next_key, 10**9)]
 
     async def execute(self, sql, *arguments):
         await asyncio.sleep(ROUND_TRIP_S)

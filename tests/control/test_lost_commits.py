@@ -697,7 +697,6 @@ async def test_guest_that_its_host_has_lost_blocks_no_drain(cloud, host, monkeyp
         assert not described.guests
 
 
-@mark_known_issue("restored-reservations")
 async def test_recovery_releases_a_restored_reservation(cloud, host, monkeypatch):
     other = await cloud.add_node("host-1")
     moves = [Move("move", await cloud.run_server(host), "host-0", "host-1")]
@@ -710,5 +709,4 @@ async def test_recovery_releases_a_restored_reservation(cloud, host, monkeypatch
         await report_volume_usage(link)
     await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
     described = await cloud.run_operation(operations.get_host, "host-1")
-    with expect_known_issue():
-        assert described.claimed_mib == 0
+    assert described.claimed_mib == 0

@@ -171,6 +171,22 @@ class Database:
                     return
             raise OutcomeUnknownError(f"{primary.address} did not confirm the commit")
 
+    @contextlib.asynccontextmanager
+    async def open_session(self, timeout_s: float) -> AsyncIterator[Connection]:
+        """Yield a connection for statements that refuse a transaction, and close it afterwards.
+
+        No quorum confirms their results, so the caller checks them in a later transaction.
+        """
+        async with self._acquire(timeout_s) as (_, connection):
+            try:
+                yield connection
+            except Exception as error:
+                if _is_failure(connection, error):
+                    raise OutcomeUnknownError(f"session ended: {error}") from error
+                raise
+            finally:
+                connection.terminate()
+
     async def fetch(
         self, sql: str, *arguments: object, timeout_s: float = OPERATION_TIMEOUT_S
     ) -> list[asyncpg.Record]:

@@ -1,6 +1,6 @@
 """The locks on the tables that a schema file names."""
 
-from hitless.database.client import Connection
+from hitless.database.client import Connection, Database
 
 # In these two, $1 is the text of the file.
 IDENTIFIERS_SQL = r"regexp_split_to_array(lower($1), '\W+')"
@@ -10,14 +10,19 @@ WHERE relkind IN ('r', 'p') AND pg_table_is_visible(oid) AND pg_has_role(relowne
   AND relnamespace <> 'pg_catalog'::regnamespace
   AND relname::text = ANY({IDENTIFIERS_SQL})"""
 # PostgreSQL hides the state and the query of another role's session, and shows the rest.
-_HOLDERS_SQL = f"""
-SELECT virtualtransaction || relation, format('%s is locked by %s', relation::regclass, CASE
+_SESSION_SQL = """CASE
     WHEN locks.pid IS NULL THEN 'a prepared transaction (see pg_prepared_xacts)'
     WHEN usename IS NULL THEN format('PID %s, an autovacuum worker that does not yield', locks.pid)
     ELSE concat_ws(', ', 'PID ' || locks.pid, 'user ' || usename,
         'application ' || nullif(application_name, ''), 'client ' || host(client_addr),
         state || ' for ' || round(extract(epoch FROM now() - xact_start)) || ' s',
-        CASE WHEN state IS NOT NULL THEN 'query: ' || left(query, 100) END) END)
+        CASE WHEN state IS NOT NULL THEN 'query: ' || left(query, 100) END) END"""
+_BLOCKERS_SQL = f"""
+SELECT virtualtransaction, {_SESSION_SQL} FROM pg_locks locks LEFT JOIN pg_stat_activity USING (pid)
+WHERE granted AND coalesce(locks.pid, 0) = ANY (pg_blocking_pids($1))"""
+_HOLDERS_SQL = f"""
+SELECT virtualtransaction || relation,
+    format('%s is locked by %s', relation::regclass, {_SESSION_SQL})
 FROM pg_locks locks LEFT JOIN pg_stat_activity USING (pid)
 WHERE granted AND relation IN ({NAMED_TABLES_SQL}) AND locks.pid IS DISTINCT FROM pg_backend_pid()
   AND database = (SELECT oid FROM pg_database WHERE datname = current_database())"""
@@ -42,6 +47,11 @@ async def stop_vacuums(connection: Connection, sql: str) -> None:
 async def list_lock_holders(connection: Connection, sql: str) -> dict[str, str]:
     """Describe each lock on a table of `sql`, under a key that lasts as long as its transaction."""
     return {row[0]: row[1] for row in await connection.fetch(_HOLDERS_SQL, sql)}
+
+
+async def list_blockers(database: Database, pid: int) -> dict[str, str]:
+    """Describe each transaction that the session `pid` is waiting for, by its virtual ID."""
+    return {row[0]: row[1] for row in await database.fetch(_BLOCKERS_SQL, pid)}
 
 
 async def list_awaited_tables(connection: Connection, pid: int) -> list[str]:

@@ -111,6 +111,7 @@ class BuiltinDriver:
 
     async def close(self) -> None:
         await self._probes.close()
+        await self._schema.stop_index_build()
         await self._wait_for_batches()
         await self._http.aclose()
         await self._database.close()

@@ -12,11 +12,13 @@ import asyncpg
 
 from hitless.database.client import OPERATION_TIMEOUT_S, Connection, Database
 from hitless.database.config import LockTimeoutError
+from hitless.database.standbys import StandbyMonitor
 from hitless.orchestrator.driver import BlockedError, Blocker, SchemaProgress
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.compat import release_names, schema, table_locks
+from hitless_cloud.driver.index_builder import IndexBuild
 from hitless_cloud.driver.interface import (
     CONSTANT_COLUMNS,
     USE_INTERFACE_SQL,
@@ -34,7 +36,8 @@ _BATCH_DURATION_S = 0.015  # A tenant's write to a row of the batch waits for th
 _SLICE_DURATION_S = 0.25
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 200, 20_000
 _API_LATENCY_LIMIT_S = 0.010
-_TRANSACTION_TIMEOUT_S = 3 * schema.STATEMENT_TIMEOUT_S
+_TRANSACTION_TIMEOUT_S = 30.0
+_STANDBY_POLL_INTERVAL_S = 0.01
 _VALIDATION_TIMEOUT_S = 3600.0
 _LOCK_POLL_INTERVAL_S = schema.LOCK_TIMEOUT_MS / 6 / 1000
 _COMMIT_STEP = "commit_contract"
@@ -57,12 +60,24 @@ class SchemaRunner:
         self._awaited_tables: set[str] = set()
         self._measure_api_latency = measure_api_latency
         self._batch_size = _MIN_BATCH_SIZE
+        self._standbys = StandbyMonitor()
+        self._index_build: IndexBuild | None = None
+
+    async def stop_index_build(self) -> None:
+        """The step stays started, so a later call resumes or undoes it."""
+        build, self._index_build = self._index_build, None
+        if build is not None:
+            await build.cancel()
 
     async def advance(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
         sql = _read_files(bundle, step.file)
         if step.phase == "migrate":
             return await self._run_with_lock_retries(
                 step.name, sql, lambda: self._migrate_slice(bundle, step)
+            )
+        if index := schema.parse_online_index(bundle, step):
+            return await self._run_with_lock_retries(
+                step.name, sql, lambda: self._advance_index(bundle, step, index)
             )
 
         async def apply_step() -> None:
@@ -85,7 +100,9 @@ class SchemaRunner:
                 await schema.undo_step(connection, bundle, step)
                 await verify_interface(connection)
 
-        await self._run_with_lock_retries(step.name, _read_files(bundle, step.undo_file), undo_step)
+        await self.stop_index_build()
+        sql = _read_files(bundle, step.undo_file or step.file)
+        await self._run_with_lock_retries(step.name, sql, undo_step)
 
     async def commit_contract(self, bundle: Bundle) -> None:
         """The contract files share the commit's transaction, so rollback outlives their failure."""
@@ -104,14 +121,45 @@ class SchemaRunner:
             ):
                 await table_locks.stop_vacuums(connection, sql)  # Before registrations are locked.
                 await release_names.commit_contract(connection, manifest.release)
+                deadline = time.monotonic() + schema.STATEMENT_TIMEOUT_S
                 for step in steps:
-                    await schema.apply_step(connection, bundle, step)
+                    await schema.apply_step(connection, bundle, step, deadline)
 
         if steps:
             await self._run_with_lock_retries(
                 _COMMIT_STEP, sql, lambda: self._verify_conversion(bundle, contracted + 1)
             )
         await self._run_with_lock_retries(_COMMIT_STEP, sql, commit_steps)
+
+    async def _advance_index(
+        self, bundle: Bundle, step: SchemaStep, index: schema.OnlineIndex
+    ) -> SchemaProgress:
+        if (build := self._index_build) is None or build.index != index:
+            await self.stop_index_build()
+            async with self._transaction() as connection:
+                if await schema.advance_index_step(connection, bundle, step, index):
+                    return SchemaProgress(done=True)
+            build = self._index_build = IndexBuild(self._database, bundle, step, index)
+        try:
+            has_ended = await build.wait_until_ended()
+        except ConnectionError:
+            self._index_build = None
+            raise
+        except (asyncpg.PostgresError, schema.SchemaStepError):
+            # An invalid index would slow every write, and a unique one could refuse some.
+            async with self._transaction() as connection:
+                await schema.abandon_index_step(connection, bundle, step, index)
+            self._index_build = None
+            raise
+        if has_ended:
+            self._index_build = None
+            return await self._advance_index(bundle, step, index)
+        if blockers := await build.list_long_blockers(LOCK_RETRY_DURATION_S):
+            detail = (
+                f"the index {index.name} has waited {LOCK_RETRY_DURATION_S:g} s for {blockers[0]}"
+            )
+            raise BlockedError(Blocker("schema_lock_timeout", step.name, detail))
+        return await build.fetch_progress()
 
     async def _verify_conversion(self, bundle: Bundle, version: int) -> None:
         # A bundle of hitless 0.1.0 lacks the file.
@@ -210,14 +258,18 @@ class SchemaRunner:
                 self._fenced_transaction(_TRANSACTION_TIMEOUT_S) as connection,
                 preserve_interface(connection) if is_checked else contextlib.nullcontext(),
             ):
+                is_lagging = await self._standbys.has_lagging_standby(connection)
                 position, conversion_s = await schema.migrate_batch(
-                    connection, bundle, step, self._batch_size
+                    connection, bundle, step, 0 if is_lagging else self._batch_size
                 )
             # Round trips do not count, or a distant database would get only the smallest batches.
             ratio = _BATCH_DURATION_S / max(conversion_s, _BATCH_DURATION_S / 2)
-            batch_size = int(self._batch_size * ratio)
+            # A whole batch adds to the lag, so each wait for a standby halves it.
+            batch_size = int(self._batch_size * (0.5 if is_lagging else ratio))
             self._batch_size = max(_MIN_BATCH_SIZE, min(batch_size, _MAX_BATCH_SIZE))
-            if is_api_slow and not position.done:
+            if is_lagging:
+                await asyncio.sleep(_STANDBY_POLL_INTERVAL_S)
+            elif is_api_slow and not position.done:
                 # Halves the backfill's share of the database, in pauses that let queues drain.
                 await asyncio.sleep(started_at + 2 * conversion_s - time.monotonic())
             if position.done or time.monotonic() > deadline:

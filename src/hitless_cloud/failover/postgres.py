@@ -16,13 +16,14 @@ from typing import Any
 import asyncpg
 
 from hitless.database.connection import BaseConnection
+from hitless.database.standbys import SLOT_PREFIX
 from hitless.linux.files import read_secret
 from hitless_cloud.failover.archive import HistoryArchive
 from hitless_cloud.failover.config import REPLICATION_USER, AgentConfig
 from hitless_cloud.failover.disk import Disk
 from hitless_cloud.failover.postmaster import Postmaster
 from hitless_cloud.failover.programs import run_program
-from hitless_cloud.failover.settings import SLOT_PREFIX, Settings, get_slot_name
+from hitless_cloud.failover.settings import Settings, get_slot_name
 from hitless_cloud.failover.status import EMPTY, Position, PrimaryLog
 from hitless_cloud.failover.wal import WalDirectory
 

@@ -8,13 +8,13 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from hitless.database.config import WAIT_REASON_SETTING
+from hitless.database.standbys import SLOT_PREFIX
 from hitless.linux.files import read_secret, write_file
 from hitless.rpc.pem_files import Contents
 from hitless.rpc.tls import follow_certificate
 from hitless_cloud.failover.config import FIXED_PARAMETERS, REPLICATION_USER, AgentConfig
 from hitless_cloud.failover.rules import get_majority
 
-SLOT_PREFIX = "hitless_"
 _DEFAULT_PARAMETERS: dict[str, str | int | float] = {
     "max_connections": 400,
     "jit": "off",

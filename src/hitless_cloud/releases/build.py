@@ -84,7 +84,8 @@ def get_initial_schema(number: int, name: str | None = None) -> str:
             sql = files[step.file].decode()
             if step.phase == "migrate":
                 sql = _WHOLE_BACKFILL_SQL.format(sql.split(BATCH_SEPARATOR)[1])
-            statements.append(sql.replace(" NOT VALID;", ";"))  # A new table needs no long scan.
+            # A new table needs no long scan.
+            statements.append(sql.replace(" NOT VALID;", ";").replace(" CONCURRENTLY ", " "))
     return "\n;\n".join(statements)
 
 

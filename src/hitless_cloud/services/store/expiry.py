@@ -6,6 +6,7 @@ import time
 from typing import NamedTuple
 
 from hitless.database.client import Database
+from hitless.database.standbys import StandbyMonitor
 
 KEY_RETENTION_S = 24 * 3600.0
 
@@ -46,6 +47,7 @@ class KeyPruner:
 
     def __init__(self, database: Database) -> None:
         self._database = database
+        self._standbys = StandbyMonitor()
         self._checkpoints: collections.deque[_Checkpoint] = collections.deque()
 
     async def prune_keys(self) -> None:
@@ -57,6 +59,8 @@ class KeyPruner:
             expired = checkpoints.popleft()
         if expired is not None:
             checkpoints.appendleft(expired)
+            if await self._standbys.has_lagging_standby(self._database):
+                return
             await self._database.execute(
                 _PRUNE_KEYS_SQL, expired.database_time, expired.transaction_id
             )

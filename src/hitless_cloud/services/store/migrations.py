@@ -109,6 +109,13 @@ async def apply_reports(
                 migration.apply_report(host, report, has_exited=has_exited)
 
 
+async def cancel_reservations(change: LedgerChange, detail: str) -> None:
+    """Abort every migration that has not started."""
+    async with _edit_migrations(change, "phase = 'reserved'") as migrations:
+        for migration in migrations.values():
+            migration.request_abort("cancelled", detail)
+
+
 async def advance_due_migrations(change: LedgerChange) -> None:
     """Move the routes that waited for a destination's rules, and complete the confirmed ones."""
     async with _edit_migrations(change, _IS_DUE):
