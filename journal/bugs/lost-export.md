@@ -15,7 +15,7 @@ The first playbook took any running node without the directory for one, also one
 **What was not enough.** Each new export is one byte smaller for each second of its creation time, and a hypervisor refuses one that has shrunk since it last connected. That missed a guest's first connection on a
 host, and the guests of older hypervisors (fixes-3/07). It remains for records that are outdated. No frozen message has a field for the size, and NBD cannot open without creating.
 
-**Cost.** One background `fsync` and one empty file for each volume. A back end that shrinks an export in use stalls it. The largest volume fits until 2051. After a reinstallation, a volume that was never attached
+**Cost.** One `fsync` of the file and its directory before the first open (4 ms here, for which nbdkit opens no other export; in the background, an acknowledged write could precede it), and one empty file for each volume. A back end that shrinks an export in use stalls it. The largest volume fits until 2051. After a reinstallation, a volume that was never attached
 counts as lost too. A playbook of your own must write the marker.
 
 **Tests.** `test_guest_of_a_lost_export_waits_until_it_is_restored`, `test_guest_reads_no_zeros_from_a_reinstalled_storage_node`,

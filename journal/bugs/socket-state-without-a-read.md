@@ -39,4 +39,4 @@ that was lost or has MD5 keys. Waiting for every such connection would let one d
 **ECN** is negotiated only in a handshake. `connect` skips that in repair mode, and `TCP_REPAIR_OPTIONS` has no code for it. The copy neither sends ECT nor echoes a mark;
 no data is lost. Restoring each connection through a forged handshake would keep it, but lengthens the pause, and was not built. Test: `test_connection_keeps_ecn`.
 
-Also not moved: `SO_INCOMING_CPU`; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.
+Also not moved: a connection's `SO_INCOMING_CPU`, which the kernel overwrites; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.

@@ -185,3 +185,16 @@ async def test_export_without_a_lock_is_refused(host):
     (await wait_until(open_export)).close()
     with pytest.raises(OSError, match="the server must lock each export"):
         await verify_export(SPEC.volume)
+
+
+@pytest.mark.parametrize("sync_exit_code", [0, 1])
+def test_new_export_opens_only_after_its_directory_is_synced(tmp_path, sync_exit_code):
+    (tmp_path / "records").mkdir()
+    (tmp_path / "records" / nbdkit_start.COMPLETE_MARKER).touch()
+    variables = {"records": tmp_path / "records", "disk": tmp_path / "new", "size": str(1 << 32)}
+    fake_sync = f'sync() {{ echo "$@"; return {sync_exit_code}; }}'
+    command = ["sh", "-c", fake_sync + nbdkit_start._CREATE_COMMAND]
+    result = subprocess.run(command, env=variables, capture_output=True, text=True)
+    assert result.returncode == sync_exit_code
+    expected = [f"{tmp_path}/new {tmp_path}", f"{tmp_path}/records/new {tmp_path}/records"]
+    assert result.stdout.splitlines() == expected[: 2 - sync_exit_code]

@@ -26,6 +26,7 @@ from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 SOCKET, IP, TCP, UDP = socket.SOL_SOCKET, socket.SOL_IP, socket.SOL_TCP, socket.SOL_UDP
 SIOCATMARK, SO_PEEK_OFF, UDP_SEGMENT, UDP_GRO, IP_RECVERR = 0x8905, 42, 103, 104, 11
+TCP_FASTOPEN_KEY = 33
 DROP_ALL_FILTER = struct.pack("HBBI", 6, 0, 0, 0)
 
 
@@ -242,6 +243,11 @@ def test_multicast_membership_moves(link, source):
         ("listener", TCP, socket.TCP_DEFER_ACCEPT, 30),
         ("listener", TCP, socket.TCP_MAXSEG, 1000),
         ("listener", TCP, socket.TCP_FASTOPEN, 5),
+        ("udp", SOCKET, socket.SO_KEEPALIVE, 1),
+        ("listener", TCP, TCP_FASTOPEN_KEY, bytes(range(16))),
+        ("listener", SOCKET, socket.SO_INCOMING_CPU, 1),
+        ("connection", SOCKET, 74, 0),  # SO_TXREHASH.
+        ("connection", IP, socket.IP_RECVTOS, 1),
         ("listener", IP, 21, 255),  # IP_MINTTL.
         ("connection", TCP, socket.TCP_CONGESTION, b"reno"),
         ("connection", SOCKET, socket.SO_PRIORITY, 5),
@@ -260,7 +266,43 @@ def test_option_moves(link, kind, level, option, value):
         connection.listen()
     connection.setsockopt(level, option, value)
     expected = connection.getsockopt(level, option, 16)
+    assert expected
     assert link.migrate(link.migrate(connection)).getsockopt(level, option, 16) == expected
+
+
+@pytest.mark.parametrize("is_bound", [False, True])
+@pytest.mark.parametrize("interface", [None, "lo", "eth0"])
+def test_multicast_interface_that_was_set_by_index_moves(link, interface, is_bound):
+    connection = link.guest.create_socket(socket.SOCK_DGRAM)
+    if is_bound:
+        connection.bind(("", 53))
+    if interface:
+        with socket_control.enter_socket_namespace(connection):
+            request = struct.pack("=8xi", socket.if_nametoindex(interface))
+        connection.setsockopt(IP, socket.IP_MULTICAST_IF, request)
+    copy, original = migrate_twice(link, connection)
+    for sender in (copy, original):
+        assert sender.getsockname()[1] == 53 * is_bound
+        assert sender.getsockopt(IP, socket.IP_MULTICAST_IF, 4) == bytes(4)
+    assert ("IP_MULTICAST_IF" in read_state(copy).options) == bool(interface)
+    with link.lock:
+        copy.sendto(b"announcement", ("239.1.2.3", 9))
+        payloads = [packet[28:] for packet in link.guest.read_packets() if packet[0] >> 4 == 4]
+    assert payloads == [b"announcement"] * (interface != "lo")
+
+
+def test_urgent_byte_without_a_peek_offset_delays_or_consumes(link, monkeypatch):
+    monkeypatch.setattr(tcp_repair, "_get_peek_offset", lambda _: None)  # As on Linux 6.9.
+    connection, peer = link.connect()
+    send_urgent_stream(link, peer, b"before", b"after")
+    with pytest.raises(sockets.NotTransferableError, match="urgent byte at offset=6"):
+        read_state(connection)
+    monkeypatch.undo()
+    expected_state, expected_details = tcp_repair.read_connection(connection)
+    monkeypatch.setattr(tcp_repair, "_get_peek_offset", lambda _: None)
+    state, details = tcp_repair.consume_connection(connection)
+    assert (state.unread, details) == (b"before!after", expected_details)
+    assert state.receive_sequence == expected_state.receive_sequence
 
 
 def test_plain_sockets_have_only_options_that_earlier_builds_know(link):
@@ -281,6 +323,9 @@ def test_plain_sockets_have_only_options_that_earlier_builds_know(link):
     [
         (lambda connection: connection.setsockopt(SOCKET, 60, 1), "SO_ZEROCOPY"),
         (lambda connection: connection.setsockopt(SOCKET, 37, 0x92), "OPT_ID"),
+        (lambda connection: connection.setsockopt(SOCKET, 43, 1), "option 43 of SOL_SOCKET"),
+        (lambda connection: connection.setsockopt(IP, 18, 1), "option 18 of SOL_IP"),
+        (lambda connection: connection.setsockopt(UDP, 101, 1), "option 101 of SOL_UDP"),
         (lambda connection: fcntl.fcntl(connection, fcntl.F_SETOWN, os.getpid()), "F_SETOWN"),
     ],
 )

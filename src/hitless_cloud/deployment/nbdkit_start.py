@@ -24,7 +24,8 @@ _KEEPALIVE_IDLE_S, _KEEPALIVE_INTERVAL_S = 10, 2
 _TCP_RTO_MAX_MS, _MAX_RETRANSMISSION_TIMEOUT_MS = 44, 1000
 _ACTIVATION_DESCRIPTOR = 3
 # nbdkit sets these variables. The rename keeps a power loss from leaving an export of 0 bytes.
-# The sync runs in the background, because nbdkit opens no other export meanwhile.
+# nbdkit syncs only the file, so its name must be durable before any write is acknowledged. The
+# record's sync runs in the background, because nbdkit opens no other export until this returns.
 _CREATE_COMMAND = """
 record="$records/${disk##*/}"
 if [ -e "$record" ]; then
@@ -36,8 +37,8 @@ if [ ! -e "$records/.complete" ]; then
     exit 1
 fi
 size=$((size - ($(date +%s) - 1700000000)))
-truncate -s "$size" "$disk.new" && mv "$disk.new" "$disk" || exit
-{ sync "$disk" && : >"$record"; } &
+truncate -s "$size" "$disk.new" && mv "$disk.new" "$disk" && sync "$disk" "${disk%/*}" || exit
+{ : >"$record" && sync "$record" "$records"; } &
 """
 
 

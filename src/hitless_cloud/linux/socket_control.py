@@ -2,18 +2,23 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import os
 import select
 import socket
 import struct
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from hitless_cloud.linux import libc
 from hitless_cloud.linux.namespaces import enter_network_namespace
 
 SO_SNDBUFFORCE, SO_RCVBUFFORCE, SO_PEEK_OFF, SO_BUF_LOCK = 32, 33, 42, 72
+IP_PKTINFO, IP_TRANSPARENT = 8, 19
+_ROUTE_ONLY_FLAGS = socket.MSG_CONFIRM | 0x10  # With MSG_PROBE, an empty datagram is not sent.
+_PROBE_GROUP = ("239.0.0.1", 9)
+_FOREIGN_ADDRESS = socket.inet_aton("192.0.2.255")
 _SO_ATTACH_FILTER = _SO_GET_FILTER = 26
 _SO_DETACH_FILTER = 27
 _LOOPBACK_ADDRESS = socket.inet_aton("127.0.0.1")
@@ -73,6 +78,35 @@ def override_option(
         yield
     finally:
         connection.setsockopt(level, option, original)
+
+
+def probe_multicast_interface(connection: socket.socket) -> Literal["loopback", "other"] | None:
+    """Return the kind of interface that IP_MULTICAST_IF has selected for a UDP socket, if any.
+
+    Only route lookups show it, and they send nothing. Without a selection, the source address
+    selects the interface, so a foreign one fails. A loopback address fails on any other interface.
+    The socket must have no corked datagram, and must not be bound to a device.
+    """
+
+    def get_route_error(source: bytes) -> int | None:
+        information = [(socket.SOL_IP, IP_PKTINFO, bytes(4) + source + bytes(4))]
+        try:
+            connection.sendmsg([], information, _ROUTE_ONLY_FLAGS, _PROBE_GROUP)
+        except OSError as error:
+            return error.errno
+        return None
+
+    is_bound = bool(connection.getsockname()[1])
+    try:
+        with override_option(connection, socket.SOL_IP, IP_TRANSPARENT, 1):
+            if get_route_error(_FOREIGN_ADDRESS) == errno.ENETUNREACH:
+                return None
+        return "other" if get_route_error(_LOOPBACK_ADDRESS) == errno.EINVAL else "loopback"
+    finally:
+        if not is_bound:  # The lookup has bound it to a port. AF_UNSPEC undoes that.
+            address = bytes(16)
+            result = libc.library.connect(connection.fileno(), address, len(address))
+            libc.check_result(result, "connect(AF_UNSPEC)")
 
 
 def query_option(connection: socket.socket, level: int, option: int, request: bytes) -> bytes:

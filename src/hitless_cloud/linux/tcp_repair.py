@@ -87,6 +87,14 @@ class ReceiveDetails(NamedTuple):
     has_fin_before_reset: bool = False
 
 
+class HiddenDataError(OSError):
+    """A receive queue can be read only by consuming the data before its urgent byte."""
+
+    def __init__(self, offset: int) -> None:
+        super().__init__(f"before Linux 6.10, its urgent byte at {offset=} hides the rest")
+        self.offset = offset
+
+
 class Options(NamedTuple):
     window_scales: tuple[int, int] | None  # Send, receive.
     sack: bool
@@ -127,6 +135,19 @@ def read_connection(connection: socket.socket) -> tuple[Connection, ReceiveDetai
     """Return the state of a socket that is or was connected, and leave it unchanged."""
     with _enter_repair_mode(connection):
         return _read_repair_state(connection)
+
+
+def consume_connection(connection: socket.socket) -> tuple[Connection, ReceiveDetails]:
+    """Like `read_connection` for a socket that is closed next. This may consume its data."""
+    try:
+        return read_connection(connection)
+    except HiddenDataError as error:
+        head = connection.recv(error.offset, socket.MSG_DONTWAIT)
+    state, details = read_connection(connection)
+    sequence = (state.receive_sequence - len(head)) % 2**32
+    state = msgspec.structs.replace(state, receive_sequence=sequence, unread=head + state.unread)
+    mark = details.urgent_mark and details.urgent_mark._replace(offset=len(head))
+    return state, details._replace(urgent_mark=mark)
 
 
 def has_opened(state: Connection) -> bool:
@@ -195,7 +216,7 @@ def cancel_repair(connection: socket.socket) -> None:
         is_inline = connection.getsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR)
         if is_inline != _FORCED_REUSE:  # See `_read_receive_queue`.
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_OOBINLINE, is_inline)
-            if _has_peek_offset(connection):
+            if _get_peek_offset(connection) is not None:
                 connection.setsockopt(socket.SOL_SOCKET, socket_control.SO_PEEK_OFF, -1)
         _leave_repair_mode(connection, reuse=1)
 
@@ -385,7 +406,10 @@ def _read_receive_queue(connection: socket.socket) -> tuple[bytes, UrgentMark | 
         is_read = not _has_urgent_byte(connection)
     with override(socket.SO_OOBINLINE, 1), contextlib.ExitStack() as stack:
         size = _get_queue_size(connection, _SIOCINQ)
-        if 0 < offset < size or _has_peek_offset(connection):
+        peek_offset = _get_peek_offset(connection)
+        if 0 < offset < size and peek_offset is None:
+            raise HiddenDataError(offset)
+        if 0 < offset < size or peek_offset not in (None, -1):
             stack.enter_context(override(socket_control.SO_PEEK_OFF, 0))
         content = _peek_queue(connection, offset) + _peek_queue(connection, size - offset)
     return content, UrgentMark(offset, is_read) if offset < size else None
@@ -399,10 +423,11 @@ def _has_urgent_byte(connection: socket.socket) -> bool:
     return True
 
 
-def _has_peek_offset(connection: socket.socket) -> bool:
-    with contextlib.suppress(OSError):  # TCP has the option since Linux 6.10.
-        return connection.getsockopt(socket.SOL_SOCKET, socket_control.SO_PEEK_OFF) >= 0
-    return False
+def _get_peek_offset(connection: socket.socket) -> int | None:
+    """Return None before Linux 6.10, whose TCP lacks the option."""
+    with contextlib.suppress(OSError):
+        return connection.getsockopt(socket.SOL_SOCKET, socket_control.SO_PEEK_OFF)
+    return None
 
 
 def _has_received_fin(connection: socket.socket, unread_size: int) -> bool:

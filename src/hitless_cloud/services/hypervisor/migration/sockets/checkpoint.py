@@ -405,6 +405,7 @@ def cancel_reading(guest: Guest) -> None:
             tcp_repair.cancel_repair(connection)
         elif connection.proto == socket.IPPROTO_UDP:
             connection.setsockopt(socket.SOL_SOCKET, SO_PEEK_OFF, -1)
+            connection.setsockopt(socket.SOL_IP, socket_control.IP_TRANSPARENT, 0)
 
 
 def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
@@ -508,6 +509,9 @@ def read_socket(
     peer, events = read_peer(connection), socket_control.poll_events(connection)
     state = tcp_repair.get_state(connection) if protocol == "tcp" else None
     connecting = state is TcpState.SYN_SENT
+    if protocol == "udp" and socket_control.get_memory_usage(connection).send_bytes:
+        subject = f"a socket of port {connection.getsockname()[1]}"
+        raise NotTransferableError(f"{subject} has an unfinished datagram")
     options = socket_options.read_options(protocol, connection, peer)
     _check_transient_state(connection, state, peer, options, events)
     repair_state, queue = None, datagrams.Datagrams()
@@ -546,12 +550,10 @@ def _check_transient_state(
     events: int,
 ) -> None:
     """Wait for the guest to consume what cannot be read without destroying it."""
-    subject = f"a socket of port {connection.getsockname()[1]}"
-    if state is None and socket_control.get_memory_usage(connection).send_bytes:
-        raise NotTransferableError(f"{subject} has an unfinished datagram")
     has_error_queue = "SO_TIMESTAMPING" in options or (state is None and "IP_RECVERR" in options)
     is_readable = peer is not None and state in (None, TcpState.CLOSE) and not has_error_queue
     if events & select.POLLERR and not is_readable:
+        subject = f"a socket of port {connection.getsockname()[1]}"
         raise NotTransferableError(f"{subject} has an error that the guest has not read")
 
 
@@ -565,7 +567,11 @@ def _read_datagrams(connection: socket.socket) -> tuple[datagrams.Datagrams, int
 
 def _read_connection(connection: socket.socket, options: dict[str, bytes]) -> Connection:
     """Add to `options` what the result cannot express."""
-    state, details = tcp_repair.read_connection(connection)
+    try:
+        state, details = tcp_repair.read_connection(connection)
+    except tcp_repair.HiddenDataError as error:
+        subject = f"a connection of port {connection.getsockname()[1]}"
+        raise NotTransferableError(f"{subject} cannot be read: {error}") from None
     if state.peer_ending == "reset" and not tcp_repair.is_error_from_reset(connection, state):
         subject = f"a connection of port {connection.getsockname()[1]}"
         raise NotTransferableError(f"{subject} has failed, and the guest has not read the error")

@@ -172,7 +172,7 @@ class Handshakes:
         """Log the connection, and remove it without a packet to its peer."""
         with accepted:
             local, peer = accepted.getsockname(), sockets.read_peer(accepted)
-            connection, details = tcp_repair.read_connection(accepted)
+            connection, details = tcp_repair.consume_connection(accepted)
             if peer is not None and not self._is_superseded(connection, (local, peer)):
                 buffer_size = accepted.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
                 segment_size = min(buffer_size // _SEGMENTS_PER_BUFFER, sockets.MAX_SEGMENT_BYTES)

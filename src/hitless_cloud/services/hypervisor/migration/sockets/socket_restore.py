@@ -104,10 +104,7 @@ class _Restorer:
         self._udp_sockets = collections.defaultdict[int, list[socket.socket]](list)  # By port.
 
     def begin_restore(self, connection: socket.socket, state: SocketState) -> None:
-        if (
-            unknown := {*socket_options.list_unknown_names(state.protocol, state.options)}
-            - EXTENSIONS
-        ):
+        if unknown := {*socket_options.list_unknown_names(state.options)} - EXTENSIONS:
             raise OSError(f"the socket {state.local} has the unknown options {sorted(unknown)}")
         send_size, receive_size = state.buffer_sizes
         # The queues can exceed the buffer sizes, and take more memory in another layout.
@@ -127,7 +124,7 @@ class _Restorer:
         # A TIME_WAIT socket copies these when it is created.
         options = ORPHAN_OPTIONS if state.descriptor is None else state.options
         reuse_options = {name: options[name] for name in ORPHAN_OPTIONS if name in options}
-        socket_options.set_options("tcp", connection, reuse_options)
+        socket_options.set_options(connection, reuse_options)
 
     def resume_connection(self, connection: socket.socket, state: SocketState) -> None:
         assert state.connection is not None
@@ -145,7 +142,7 @@ class _Restorer:
         if state.connection.peer_ending != "none" and not has_ended:
             subject = f"the connection from {state.peer} to {state.local}"
             raise OSError(f"{subject} did not take its peer's {state.connection.peer_ending}")
-        socket_options.set_options("tcp", connection, state.options)
+        socket_options.set_options(connection, state.options)
 
     def remove_time_wait(self, connection: socket.socket, state: SocketState) -> None:
         """Free the addresses of a closed connection. A handshake's replay needs its TIME_WAIT."""
@@ -155,7 +152,7 @@ class _Restorer:
             self._get_injector(connection, peer[0])(reset)
 
     def _bind_socket(self, connection: socket.socket, state: SocketState) -> None:
-        socket_options.set_options(state.protocol, connection, state.options)
+        socket_options.set_options(connection, state.options)
         if state.initial_sequence is not None:
             tcp_repair.set_initial_sequence(connection, state.initial_sequence, state.local)
         elif state.local[1] or (
