@@ -7,8 +7,10 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.runtime.jobs.effects import OPERATOR_CORDON_OWNER
-from hitless.orchestrator.runtime.jobs.runner import FAILURE_CORDON_OWNER
+from hitless.orchestrator.model.cordons import (
+    FAILURE_OWNER,
+    OPERATOR_OWNER,
+)
 from hitless.protocol.node_api import StaleEpochError
 from hitless_openstack.nova import Nova, Server, Service
 from hitless_openstack.occupancy import Occupancies
@@ -21,7 +23,7 @@ SETTLE_TIMEOUT_S = 300.0
 SCHEDULING_TIMEOUT_S = 60.0
 WATCH_INTERVAL_S = 5.0
 _POLL_INTERVAL_S = 0.5
-_MANUAL_OWNERS = {OPERATOR_CORDON_OWNER, FAILURE_CORDON_OWNER}  # `host uncordon` removes them.
+_MANUAL_OWNERS = {OPERATOR_OWNER, FAILURE_OWNER}  # `host uncordon` removes them.
 
 
 def _describe_task(server: Server) -> str:

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from hitless.orchestrator.driver import BlockedError
-from hitless.orchestrator.runtime import actions
+from hitless.orchestrator.runtime import node_actions
 from hitless.protocol.node_api import NodeRefusedError
 from hitless_cloud.driver import driver as builtin_driver
 from hitless_cloud.services.hypervisor.guests import GUEST_KEY_PREFIX
@@ -49,4 +49,4 @@ async def test_older_node_agent_blocks_nothing(create_driver):
 
 
 def test_last_attempt_to_prepare_a_reboot_ends_within_30_s():
-    assert actions._PREPARE_REBOOT_TIMEOUT_S + DEFAULT_DRAIN_TIMEOUT_S < 30
+    assert node_actions._PREPARE_REBOOT_TIMEOUT_S + DEFAULT_DRAIN_TIMEOUT_S < 30

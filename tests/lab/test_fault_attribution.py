@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from hitless.orchestrator.runtime.gates import SWITCH_GATE_TIMEOUT_S
+from hitless.orchestrator.control.node.gate import SWITCH_GATE_TIMEOUT_S
 from tests.support.lab import run_lab_command, write_scenario
 from tests.support.waiting import block_until
 

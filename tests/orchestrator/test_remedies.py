@@ -444,11 +444,14 @@ async def test_reboot_of_a_rollback_can_be_postponed_too():
 
 
 @on_virtual_loop
-async def test_upgrade_and_rollback_write_only_entries_of_format_version_1():
+async def test_upgrade_and_rollback_need_only_entries_of_format_version_1():
     async with Cloud(fleet=REBOOTING_FLEET) as cloud:
         await pause_after_two_hosts(cloud)
         await cloud.roll_back()
         await cloud.wait_for_state("rolled_back")
         await cloud.apply(finalize=True)
         await cloud.wait_for_state("finalized")
-        assert {get_format_version(entry.record) for entry in cloud.world.journal} == {1}
+        stored = [
+            e.record for e in cloud.world.journal if type(e.record) is not records.PhaseStarted
+        ]
+        assert set(map(get_format_version, stored)) == {1}

@@ -8,8 +8,11 @@ import msgspec
 from hitless.drivers.state import DocumentStore
 from hitless.drivers.static.config import InventoryNode
 from hitless.orchestrator.driver import CloudVersion
-from hitless.orchestrator.runtime import maintenance
-from hitless.orchestrator.runtime.jobs import runner
+from hitless.orchestrator.model.cordons import (
+    FAILURE_OWNER,
+    JOB_OWNER,
+    UPGRADE_OWNER,
+)
 
 
 class NodeRecord(msgspec.Struct, forbid_unknown_fields=True):
@@ -59,9 +62,9 @@ class RemovedNodes(msgspec.Struct, forbid_unknown_fields=True):
 
 
 StateStore = DocumentStore[State]
-MAINTENANCE_OWNERS = frozenset((maintenance.CORDON_OWNER, runner.CORDON_OWNER))  # Of cordons.
+MAINTENANCE_OWNERS = frozenset((UPGRADE_OWNER, JOB_OWNER))  # Of cordons.
 
 
 def replace_maintenance_owners(owners: set[str]) -> set[str]:
     """No maintenance will end such a cordon, so it lasts until a gate or `host uncordon`."""
-    return {runner.FAILURE_CORDON_OWNER if item in MAINTENANCE_OWNERS else item for item in owners}
+    return {FAILURE_OWNER if item in MAINTENANCE_OWNERS else item for item in owners}

@@ -12,7 +12,7 @@ from typing import Generic, Literal, TypeVar
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.drain_protocol import DrainScope
-from hitless.orchestrator.model.plan import NodePlan, PlanStep, Strategy
+from hitless.orchestrator.model.plan import NodePlan, PlanStep
 from hitless.orchestrator.model.signals import SignalGate
 from hitless.orchestrator.planning.survey import Survey
 from hitless.protocol.manifest import Role
@@ -22,10 +22,6 @@ Done = Literal[True]
 # "reverted": the checks pass, but a node no longer runs the target, so a new pass must switch it.
 NodeCheck = Literal[True, "reverted"]
 RequestKind = Literal["update", "switch", "reboot", "drain", "rebalance"]
-DRAIN_SCOPES: dict[Strategy, DrainScope] = {
-    "partial_drain": "guests_without_handoff",
-    "reboot": "all_guests",
-}
 
 
 @dataclasses.dataclass(frozen=True)

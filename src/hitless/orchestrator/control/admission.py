@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Mapping
 
 from hitless.orchestrator.control import actions, canaries, soaks, waves
-from hitless.orchestrator.control.actions import DRAIN_SCOPES, Baseline, DrainChoice
+from hitless.orchestrator.control.actions import Baseline, DrainChoice
 from hitless.orchestrator.control.draft import Draft
 from hitless.orchestrator.control.limits import (
     Occupancy,
@@ -21,7 +21,7 @@ from hitless.orchestrator.control.pauses import (
 )
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.drain_protocol import DrainScope
+from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES, DrainScope
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import NodePlan
 

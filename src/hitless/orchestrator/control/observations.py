@@ -12,10 +12,10 @@ from typing import Any, Generic, NamedTuple, TypeVar
 import msgspec
 
 from hitless.orchestrator.control import actions
-from hitless.orchestrator.control.actions import DRAIN_SCOPES, Action, Health, JobRequest
+from hitless.orchestrator.control.actions import Action, Health, JobRequest
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.drain_protocol import DrainScope
+from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES, DrainScope
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.planning.planner import order_nodes

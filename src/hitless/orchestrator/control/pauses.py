@@ -9,6 +9,7 @@ from hitless.orchestrator.control.limits import has_active_job
 from hitless.orchestrator.control.observations import Failure, JobObservations, PassObservations
 from hitless.orchestrator.driver import Blocker, Member, PauseReason
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.policy import CLOUD_RETRY_S
 from hitless.orchestrator.model.state import JournalState, Operation
 from hitless.orchestrator.planning.planner import build_rollback_steps
@@ -28,10 +29,6 @@ _ROLLBACK_RETRY_TIMEOUT_S = 20.0  # For the operator's client, which repeats a f
 _REASONS_THAT_NEED_RESUME: frozenset[PauseReason] = frozenset(
     ("step_failed", "guest_probe_failed", "window_closing", "operator_hold", "journal_restored")
 )
-
-
-def get_subject_node(blocker: Blocker) -> str:
-    return blocker.subject.partition("/")[0]
 
 
 def get_health(observed: PassObservations) -> Health | None:

@@ -39,17 +39,6 @@ class LiveProgress:
             self.upcoming.clear()
 
 
-def find_rollback_boundary(operation: Operation) -> str | None:
-    """Return the step that has ended the ability to roll back, or may have done so unrecorded."""
-    for step in operation.plan.steps:
-        # The driver refuses a rollback if one of these has taken effect unrecorded.
-        is_atomic = step.kind in ("activate", "commit_contract")
-        passed = operation.finished_steps if is_atomic else operation.started_steps
-        if step.ends_rollback and (step.name in passed or operation.is_irreversible):
-            return step.name
-    return None
-
-
 def build_status(
     state: JournalState,
     progress: LiveProgress,
@@ -83,7 +72,7 @@ def build_status(
         operation.result
         or operation.is_rollback
         or is_committed
-        or find_rollback_boundary(operation)
+        or operation.find_rollback_boundary()
     )
     planned_hosts = {node.name for node in plan.nodes if node.runs_guests}
     return Status(

@@ -15,10 +15,11 @@ import msgspec
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.draft import Draft
 from hitless.orchestrator.control.limits import get_occupancy, is_held
-from hitless.orchestrator.control.pauses import get_health, get_subject_node
+from hitless.orchestrator.control.pauses import get_health
 from hitless.orchestrator.control.signals import monitor_soak_signals
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import PlanStep
 from hitless.orchestrator.model.policy import MAX_BASELINE_S

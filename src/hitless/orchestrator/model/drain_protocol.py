@@ -12,10 +12,15 @@ from typing import Literal, Protocol
 
 from hitless.orchestrator.driver import Driver
 from hitless.orchestrator.model.clock import Clock
+from hitless.orchestrator.model.plan import Strategy
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
 
 DrainScope = Literal["all_guests", "guests_without_handoff"]
+DRAIN_SCOPES: dict[Strategy, DrainScope] = {
+    "partial_drain": "guests_without_handoff",
+    "reboot": "all_guests",
+}
 
 
 class DrainContext(Protocol):

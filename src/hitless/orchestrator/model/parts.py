@@ -5,6 +5,7 @@ the remaining components and the reboot. A part's name is the subject of its pla
 `role` of its maintenances.
 """
 
+from hitless.orchestrator.model.records import JobStarted, MaintenanceStarted
 from hitless.orchestrator.model.transition import Transition
 
 
@@ -21,3 +22,10 @@ def list_excluded_components(transition: Transition, part: str) -> tuple[str, ..
     manifests = (transition.old.manifest, new)
     names = {item.name for manifest in manifests for item in manifest.get_components(role)}
     return tuple(sorted(names.difference(new.component_groups.get(name, (name,)))))
+
+
+def list_unswitched_components(
+    transition: Transition, start: MaintenanceStarted
+) -> tuple[str, ...]:
+    """Return the components that the maintenance `start` leaves alone. A job switches all."""
+    return () if isinstance(start, JobStarted) else list_excluded_components(transition, start.role)

@@ -361,3 +361,11 @@ class Heartbeat(_Tagged, frozen=True):
 
 Notice = UpcomingNodes | StepProgress | ActionObserved | Heartbeat  # Never stored.
 Event = Entry | Notice
+
+
+def get_node(record: Record) -> str:
+    """Return the one node that `record` is about, or ""."""
+    if isinstance(record, ManualCommand):
+        is_for_node = record.command.startswith(("host ", "member ", "node "))
+        return record.subject.partition("/")[0] if is_for_node else ""
+    return getattr(record, "node", "")

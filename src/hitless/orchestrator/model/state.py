@@ -24,7 +24,7 @@ class Maintenance:
     operation_id: int
     started_at: float
     baseline: bytes
-    phase: records.Phase = "waiting"
+    phase: records.Phase | None = None
     pending: records.ActionStarted | None = None
     pending_since: float = 0
     succeeded: set[tuple[records.NodeAction, str]] = dataclasses.field(default_factory=set)
@@ -121,6 +121,16 @@ class Operation:
         if self.is_holding:
             return "ready_to_finalize"
         return "rolling_back" if self.is_rollback else "running"
+
+    def find_rollback_boundary(self) -> str | None:
+        """Return the step that has ended the ability to roll back, or may have, unrecorded."""
+        for step in self.plan.steps:
+            # The driver refuses a rollback if one of these has taken effect unrecorded.
+            is_atomic = step.kind in ("activate", "commit_contract")
+            passed = self.finished_steps if is_atomic else self.started_steps
+            if step.ends_rollback and (step.name in passed or self.is_irreversible):
+                return step.name
+        return None
 
     def needs_new_window(self, unix_s: float) -> bool:
         """Whether a resume is refused unless it names a window. The hold needs none."""

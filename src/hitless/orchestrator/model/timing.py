@@ -140,6 +140,12 @@ class OperationTimer:
                     _add_migration(node, record, self._time)
             case records.ActionStarted(name, action) if node := self._update_node(name):
                 node.activity = _ACTION_PHASES[action]
+            case records.PhaseStarted(name, phase) if node := self._update_node(name):
+                # The intent of a switch is journaled before the cordon and the hooks.
+                if (node.activity, phase) == ("switch", "waiting"):
+                    node.activity = "preparation"
+                elif phase == "switching":
+                    node.activity = "switch"
             case records.ActionFinished(name) if node := self._update_node(name):
                 node.activity = "gate" if node.activity in ("switch", "verify") else "wait"
             case records.NodeFailed(name, blockers) if blockers and name in self._open_nodes:

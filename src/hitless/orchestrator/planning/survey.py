@@ -1,7 +1,7 @@
 """Compares what the nodes run with an operation's target."""
 
 import dataclasses
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
@@ -10,7 +10,8 @@ from hitless.orchestrator.model.parts import get_role_name, list_excluded_compon
 from hitless.orchestrator.model.plan import NodePlan, Strategy
 from hitless.orchestrator.model.records import Platform, RebootPending
 from hitless.orchestrator.model.transition import Transition
-from hitless.placement.model import Host
+from hitless.placement.model import Guest, Host
+from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import NodeStatus
 
@@ -121,3 +122,24 @@ def has_other_successors(status: NodeStatus, release: str) -> bool:
         and process.release not in (release, status.selected.get(process.component))
         for process in status.processes
     )
+
+
+def has_selected(status: NodeStatus, manifest: Manifest, excluded: Collection[str]) -> bool:
+    """Whether the node's switch to `manifest` is in effect, whatever its processes do."""
+    selected = (release for name, release in status.selected.items() if name not in excluded)
+    return all(release == manifest.release for release in selected)
+
+
+def runs_other_bundle(status: NodeStatus, bundle: Bundle) -> bool:
+    """Such a node refuses to stage `bundle`, and a switch would leave its processes alone."""
+    release = bundle.manifest.release
+    return release in status.selected.values() and status.staged.get(release) != bundle.digest
+
+
+def find_handoff_blockers(node: str, guests: Iterable[Guest]) -> list[Blocker]:
+    detail = f"does not allow a handoff, which a switch of {node} in place needs"
+    return [
+        Blocker("guest_not_migratable", guest.guest_id, detail)
+        for guest in guests
+        if not guest.handoff
+    ]

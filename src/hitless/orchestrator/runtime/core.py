@@ -13,7 +13,6 @@ from hitless.orchestrator.control.pauses import list_findings, merge_failures
 from hitless.orchestrator.control.reporting import (
     LiveProgress,
     build_status,
-    find_rollback_boundary,
 )
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.model import records
@@ -427,7 +426,7 @@ class Orchestrator:
         return transition
 
     def _check_boundary(self, operation: Operation) -> None:
-        if step := find_rollback_boundary(operation):
+        if step := operation.find_rollback_boundary():
             if step not in operation.started_steps:
                 raise _IrreversibleError(
                     f"cannot roll back: the step {step} may have run unrecorded"

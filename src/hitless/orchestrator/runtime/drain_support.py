@@ -1,15 +1,50 @@
 """Gives a drain planner what it needs from the orchestrator."""
 
+import asyncio
 import functools
 import itertools
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Any, cast
 
 from hitless.orchestrator.control.limits import get_occupancy
+from hitless.orchestrator.driver import Driver, Move
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.cordons import OPERATOR_OWNER
 from hitless.orchestrator.model.drain_protocol import DrainPlanner
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.runtime.environment import Environment
+from hitless.rpc.tasks import TaskSet
+
+
+class _ShieldedDriver:
+    """Lets a reservation or a start outlive its cancelled caller, which can then wait for it.
+
+    The alternative, `Driver.fence`, would stall the requests of every other drain.
+    """
+
+    def __init__(self, driver: Driver) -> None:
+        self._driver = driver
+        self._requests = TaskSet(on_failure=lambda error: None)  # A caller receives it.
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._driver, name)
+
+    async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
+        request = self._driver.reserve(moves, cordon=cordon, owner=owner)
+        return await asyncio.shield(self._requests.spawn(request))
+
+    async def start_migration(
+        self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+    ) -> None:
+        request = self._driver.start_migration(migration_id, link_mib_per_s, max_throttle_ratio)
+        await asyncio.shield(self._requests.spawn(request))
+
+    async def wait_for_requests(self) -> None:
+        await self._requests.wait_until_done()
+
+    def cancel_requests(self) -> None:
+        self._requests.request_cancellation()
 
 
 class DrainSupport:
@@ -19,10 +54,11 @@ class DrainSupport:
         self,
         environment: Environment,
         operation: Operation | None,
-        owner: str = "operator",
+        owner: str = OPERATOR_OWNER,
         is_halted: Callable[[], bool] = lambda: False,
     ) -> None:
-        self.driver = environment.driver
+        self._shielded_driver = _ShieldedDriver(environment.driver)
+        self.driver = cast(Driver, self._shielded_driver)
         self.clock = environment.clock
         self.owner = owner
         self._environment = environment
@@ -81,8 +117,15 @@ class DrainSupport:
         return migration_id.split("-")[-3:-2] == [str(self._recorder.epoch)]
 
     async def wait_until_running(self) -> None:
-        while self._is_halted():
-            await self._recorder.wait_for_change(self._recorder.revision, 3600)
+        await self._recorder.wait_until(lambda: not self._is_halted())
+
+    async def wait_for_requests(self) -> None:
+        """Return once no request that a cancelled drain has sent can take effect."""
+        await self._shielded_driver.wait_for_requests()
+
+    def cancel_requests(self) -> None:
+        """The caller has to fence the driver afterwards."""
+        self._shielded_driver.cancel_requests()
 
     async def record(self, record: records.MigrationStarted | records.MigrationFinished) -> None:
         await self._recorder.record(record)

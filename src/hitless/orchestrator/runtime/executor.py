@@ -192,12 +192,12 @@ class _PassRunner:
         for action in decision.started:
             if not isinstance(action, actions.JobAction):
                 self.observed.record_start(action)
-                self._effects.submit_intent(action)
                 self._tasks[action] = self._task_group.create_task(self._run_action(action))
                 self._publish_backlog(action)
 
     def cancel_actions(self) -> list[asyncio.Task[None]]:
         self._is_cancelled = True
+        self._effects.drains.cancel_requests()
         for task in self._tasks.values():
             task.cancel()
         return list(self._tasks.values())

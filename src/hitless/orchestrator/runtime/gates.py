@@ -4,30 +4,21 @@ import asyncio
 from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any
 
+from hitless.orchestrator.control.node.effects import CheckName, RunGate
+from hitless.orchestrator.control.node.gate import MIXED_RELEASES_DETAIL, SWITCH_GATE_TIMEOUT_S
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.state import Maintenance
 from hitless.orchestrator.planning.survey import is_on_release
 from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Manifest
-from hitless.protocol.node_api import NodeStatus
 from hitless.rpc.tasks import run_concurrently
 
-SWITCH_GATE_TIMEOUT_S = 5.0
-_MIN_BOOT_GATE_TIMEOUT_S = 60.0
-_REGISTRATION_TIMEOUT_S = 30.0  # From a service's readiness until the cloud reports it.
 _RECONNECT_TIMEOUT_S = 10.0  # After an outage of the cloud's database.
 _EXIT_POLL_INTERVAL_S = 0.25
-_MIXED_DETAIL = "is not only on release"
 Check = Callable[[], Coroutine[Any, Any, list[Blocker]]]
-
-
-def compute_boot_timeout_s(manifest: Manifest, role: str) -> float:
-    """A node agent answers as soon as it has booted, and its services start only then."""
-    components = manifest.get_components(role)
-    start_timeout_s = max((component.start_timeout_s for component in components), default=0)
-    return max(_MIN_BOOT_GATE_TIMEOUT_S, start_timeout_s + _REGISTRATION_TIMEOUT_S)
 
 
 def describe_unreachable(members: Iterable[Member]) -> list[Blocker]:
@@ -63,18 +54,6 @@ def is_known_failure(
     )
 
 
-def names_other_node(blocker: Blocker, node: str) -> bool:
-    """A driver that knows which node drops a guest's packets uses the subject NODE/GUEST."""
-    subject_node, separator, _ = blocker.subject.partition("/")
-    return blocker.reason == "guest_probe_failed" and bool(separator) and subject_node != node
-
-
-def has_selected(status: NodeStatus, manifest: Manifest, excluded: Collection[str]) -> bool:
-    """Whether the node's switch to `manifest` is in effect, whatever its processes do."""
-    selected = (release for name, release in status.selected.items() if name not in excluded)
-    return all(release == manifest.release for release in selected)
-
-
 async def renew_baseline(environment: Environment, node: str) -> None:
     """Call it for a drained host, whose reboot would otherwise be blamed for earlier exits.
 
@@ -89,13 +68,7 @@ async def renew_baseline(environment: Environment, node: str) -> None:
             recorder.submit(records.BaselineRecorded(node, renewed))
 
 
-async def wait_for_exits(
-    environment: Environment, node: str, blockers: Iterable[Blocker], manifests: Iterable[Manifest]
-) -> bool:
-    """Wait while an old process has time left to stop. Return whether the gate is worth a retry."""
-    if not any(item.subject == node and item.detail.startswith(_MIXED_DETAIL) for item in blockers):
-        return False
-    timeout_s = max(item.stop_timeout_s for manifest in manifests for item in manifest.components)
+async def wait_for_exits(environment: Environment, node: str, timeout_s: float) -> None:
     loop = asyncio.get_running_loop()
     deadline = loop.time() + timeout_s
     while loop.time() < deadline:
@@ -103,7 +76,6 @@ async def wait_for_exits(
         if all(process.phase != "stopping" for process in status.processes):
             break
         await asyncio.sleep(_EXIT_POLL_INTERVAL_S)
-    return True
 
 
 async def check_versions(
@@ -123,7 +95,7 @@ async def check_versions(
     if not blockers and not is_on_release(status, manifest, excluded):
         processes = [f"{p.component} {p.release} ({p.phase})" for p in status.processes]
         detail = (
-            f"{_MIXED_DETAIL} {manifest.release}: it has selected {status.selected},"
+            f"{MIXED_RELEASES_DETAIL} {manifest.release}: it has selected {status.selected},"
             f" and runs {', '.join(processes)}"
         )
         blockers.append(Blocker("step_failed", node, detail))
@@ -189,6 +161,33 @@ async def run_gate(
         await asyncio.sleep(interval_s)
         interval_s = min(interval_s * 2, 0.5)
     return blockers
+
+
+async def run_node_gate(
+    environment: Environment,
+    maintenance: Maintenance,
+    gate: RunGate,
+    manifest: Manifest,
+    excluded: Collection[str],
+) -> tuple[Blocker, ...]:
+    driver, node = environment.driver, maintenance.start.node
+    functions: dict[CheckName, Check] = {
+        "versions": lambda: check_versions(environment, node, manifest, excluded),
+        "node": lambda: driver.check_node(node, maintenance.baseline),
+        "hook": lambda: environment.run_hooks("check_host", node, manifest.release),
+        "cloud": driver.check_cloud,
+        "members": lambda: check_members(environment, node),
+        "serving": lambda: check_serving(environment, node, excluded),
+        "registered": lambda: _check_registered(environment, node),
+    }
+    checks = [functions[name] for name in gate.checks]
+    return tuple(await run_gate(environment, node, checks, gate.timeout_s, gate.known_blockers))
+
+
+async def _check_registered(environment: Environment, node: str) -> list[Blocker]:
+    if any(item.name == node for item in await environment.driver.list_nodes()):
+        return []
+    return [Blocker("step_failed", node, "none of its processes has registered")]
 
 
 async def check_unknown_host(environment: Environment, node: str) -> tuple[Blocker, ...]:

@@ -6,6 +6,10 @@ from collections.abc import AsyncIterator
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.cordons import (
+    FAILURE_OWNER,
+    OPERATOR_OWNER,
+)
 from hitless.orchestrator.model.errors import NotFoundError, RefusedError
 from hitless.orchestrator.model.status import HostState, HostStatus
 from hitless.orchestrator.planning.manifest_checks import find_component_blockers
@@ -13,11 +17,9 @@ from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.orchestrator.runtime.gates import check_members
 from hitless.orchestrator.runtime.jobs.effects import (
-    OPERATOR_CORDON_OWNER,
     find_node,
     get_node_status,
 )
-from hitless.orchestrator.runtime.jobs.runner import FAILURE_CORDON_OWNER
 from hitless.orchestrator.runtime.observed import Observed, require_no_later_opposite
 from hitless.orchestrator.runtime.survey import list_hosts
 from hitless.protocol.installation import is_hitless_release
@@ -64,14 +66,14 @@ class ManualOperations:
     async def cordon_host(self, host: str, *, actor: str, observed: Observed | None = None) -> None:
         await self._record_host_command("host cordon", host, actor, observed)
         async with self._record_refusal("host cordon", host, actor):
-            await self._driver.cordon(host, OPERATOR_CORDON_OWNER)
+            await self._driver.cordon(host, OPERATOR_OWNER)
 
     async def uncordon_host(
         self, host: str, *, actor: str, observed: Observed | None = None
     ) -> None:
         await self._record_host_command("host uncordon", host, actor, observed)
         async with self._record_refusal("host uncordon", host, actor):
-            for owner in (OPERATOR_CORDON_OWNER, FAILURE_CORDON_OWNER):
+            for owner in (OPERATOR_OWNER, FAILURE_OWNER):
                 await self._driver.uncordon(host, owner)
 
     async def drain_host(self, host: str, *, actor: str, observed: Observed | None = None) -> None:

@@ -1,8 +1,9 @@
 """Applies records to the state at once, and commits them to the journal in groups."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import NoReturn, TypeVar
 
 from hitless.orchestrator.model import records
@@ -18,6 +19,7 @@ T = TypeVar("T")
 # A record that nobody waits for shares the commit of the next intent, or is committed after this.
 _MAX_COMMIT_DELAY_S = 0.01
 _RETRY_INTERVAL_S = 0.1
+_MAX_WAIT_S = 3600.0
 # Records that cannot change what may start next.
 _DETAIL_RECORDS = (
     records.ActionStarted,
@@ -28,6 +30,7 @@ _DETAIL_RECORDS = (
     records.MigrationFinished,
 )
 Subscriber = Callable[[records.Event], None]
+Watcher = Callable[[records.Record], None]
 _warnings = WarningThrottle(logging.getLogger(__name__))
 
 
@@ -45,6 +48,7 @@ class Recorder:
         self._has_waiters = asyncio.Event()
         self._changed = Signal()
         self._subscribers: list[Subscriber] = []
+        self._watchers: dict[Watcher, None] = {}
         self.is_closed = False
 
     @property
@@ -84,15 +88,18 @@ class Recorder:
         self._queue.append(entry)
         self._has_entries.set()
         if not isinstance(record, _DETAIL_RECORDS):
+            for watcher in tuple(self._watchers):
+                watcher(record)
             self.notify_change()
 
-    async def commit(self) -> None:
-        """Wait until every record submitted so far is durable."""
+    async def commit(self, sequence: int | None = None) -> None:
+        """Wait until the entries up to `sequence` are durable; by default, all submitted ones."""
         if self.is_closed:
             raise ConnectionError(f"the leader of epoch {self.epoch} has stopped")
-        if self.committed_sequence < self.state.sequence:
+        sequence = self.state.sequence if sequence is None else sequence
+        if self.committed_sequence < sequence:
             waiter = asyncio.get_running_loop().create_future()
-            self._waiters.append((self.state.sequence, waiter))
+            self._waiters.append((sequence, waiter))
             self._has_waiters.set()
             await waiter
 
@@ -107,6 +114,20 @@ class Recorder:
     async def wait_for_change(self, revision: int, timeout_s: float) -> None:
         if self.revision == revision:
             await self._changed.wait(timeout_s)
+
+    async def wait_until(self, condition: Callable[[], bool]) -> None:
+        """`condition` may depend only on what `notify_change` reports."""
+        while not condition():
+            await self._changed.wait(_MAX_WAIT_S)
+
+    @contextlib.contextmanager
+    def watch_records(self, watcher: Watcher) -> Iterator[None]:
+        """Call `watcher` with each record that can change what starts next, before its commit."""
+        self._watchers[watcher] = None
+        try:
+            yield
+        finally:
+            del self._watchers[watcher]
 
     def subscribe(self, subscriber: Subscriber) -> Callable[[], None]:
         """Call `subscriber` with committed entries and notices. The result unsubscribes."""

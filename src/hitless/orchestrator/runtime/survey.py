@@ -20,7 +20,7 @@ from hitless.orchestrator.runtime.calls import (
 )
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.usage import fetch_hardware_class
-from hitless.placement.model import Host
+from hitless.placement.model import Guest, Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeStatus
 from hitless.rpc.tasks import run_concurrently
@@ -92,3 +92,11 @@ async def stage_bundle(
         map_concurrently(discard_successors, with_successors),
     )
     return [blocker for _, blockers in results for blocker in flatten_blockers(blockers)]
+
+
+async def list_guests(environment: Environment, node: str) -> tuple[Guest, ...]:
+    """Return the guests that `node` has or is receiving, also if it is removed."""
+    if host := await call_with_retry(lambda: environment.driver.get_host(node)):
+        return host.guests + host.incoming
+    removed_nodes = await call_with_retry(environment.driver.list_removed_nodes)
+    return next((item.guests for item in removed_nodes if item.name == node), ())

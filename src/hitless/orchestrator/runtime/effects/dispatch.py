@@ -8,6 +8,7 @@ from hitless.orchestrator.control import actions, limits
 from hitless.orchestrator.control.observations import JobObservations
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.drain_support import DrainSupport
@@ -17,7 +18,8 @@ from hitless.orchestrator.runtime.effects.health import check_health
 from hitless.orchestrator.runtime.effects.signals import check_signals
 from hitless.orchestrator.runtime.effects.steps import StepEffects
 from hitless.orchestrator.runtime.environment import Environment
-from hitless.orchestrator.runtime.maintenance import CORDON_OWNER, NodeMaintenance, Reporter
+from hitless.orchestrator.runtime.node_effects import Reporter
+from hitless.orchestrator.runtime.node_runner import NodeRunner
 from hitless.orchestrator.runtime.preflight import (
     find_unmet_preconditions,
     require_responsive_services,
@@ -49,15 +51,7 @@ class OperationEffects:
             environment, operation, evidence, reporter.report_failure
         )
         is_halted = functools.partial(limits.is_halted, environment.recorder.state, operation, jobs)
-        self._drains = DrainSupport(environment, operation, CORDON_OWNER, is_halted)
-        self._admitted: dict[str, NodeMaintenance] = {}  # Until their coroutines start.
-
-    def submit_intent(self, action: actions.Action[Any]) -> None:
-        """Call it with the record that starts `action`, so that one commit serves both."""
-        if isinstance(action, actions.MaintainNode):
-            maintenance = self._admitted[action.subject] = self._create_maintenance(action.subject)
-            if action.node.strategy == "switch":
-                maintenance.actions.submit_intent("switch", self._operation.plan.target_release)
+        self.drains = DrainSupport(environment, operation, UPGRADE_OWNER, is_halted)
 
     async def perform(self, action: actions.Action[Any]) -> object:
         """Return the value of `action`, or raise BlockedError."""
@@ -72,11 +66,11 @@ class OperationEffects:
             case actions.MaintainNode(node):
                 return await self._maintain_node(node)
             case actions.AdoptMaintenance(node):
-                return await self._create_maintenance(node).run(is_adopted=True)
+                return await self._create_runner(node).run(is_adopted=True)
             case actions.SelectDrain():
                 return await self._select_drain(action)
             case actions.FollowMigrations():
-                await self._drains.planner.run()
+                await self.drains.planner.run()
             case actions.CheckSignals(gate=gate):
                 return await check_signals(
                     environment, operation, gate, self._reporter.report_failure
@@ -128,20 +122,18 @@ class OperationEffects:
                 raise TypeError(f"{action} is no action of an operation")
         return True
 
-    def _create_maintenance(self, node: str) -> NodeMaintenance:
+    def _create_runner(self, node: str) -> NodeRunner:
         transition = self._steps.transition
-        return NodeMaintenance(
-            self._environment, self._operation, transition, node, self._drains, self._reporter
-        )
+        return NodeRunner(self._environment, transition, node, self.drains, self._reporter)
 
     async def _maintain_node(self, node: str) -> records.MaintenanceResult:
-        result = await self._admitted.pop(node).run(is_adopted=False)
+        result = await self._create_runner(node).run(is_adopted=False)
         if result != "completed":
             await asyncio.sleep(_RETRY_DELAY_S)
         return result
 
     async def _select_drain(self, action: actions.SelectDrain) -> actions.DrainChoice:
-        planner, candidates = self._drains.planner, action.candidates
+        planner, candidates = self.drains.planner, action.candidates
         try:
             host = await call_with_retry(lambda: planner.select_host(candidates, action.full_racks))
         except BlockedError as error:

@@ -12,8 +12,7 @@ from hitless.orchestrator.control.actions import CollectEvidence, Evidence
 from hitless.orchestrator.control.analysis.analyzer import Analyzer
 from hitless.orchestrator.control.analysis.series import reduce_values
 from hitless.orchestrator.control.observations import Failure
-from hitless.orchestrator.control.pauses import get_subject_node, merge_failures
-from hitless.orchestrator.control.reporting import find_rollback_boundary
+from hitless.orchestrator.control.pauses import merge_failures
 from hitless.orchestrator.control.soaks import is_soak_due
 from hitless.orchestrator.driver import Blocker, Driver, Node, Sample
 from hitless.orchestrator.model import records
@@ -24,6 +23,7 @@ from hitless.orchestrator.model.analysis import (
     Phase,
     Recording,
 )
+from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.plan import Plan, PlanStep
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.runtime.calls import call_with_retry
@@ -246,7 +246,7 @@ class EvidenceCollector:
     ) -> None:
         """Pause the operation, and have what may have caused `blockers` reverted."""
         nodes, steps = set[str](), list[str]()
-        if not find_rollback_boundary(self.operation):
+        if not self.operation.find_rollback_boundary():
             if shared_step := self._find_shared_step():
                 steps = self._list_reversible_steps(shared_step)
             else:

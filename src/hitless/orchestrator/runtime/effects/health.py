@@ -5,8 +5,9 @@ from collections.abc import Iterable
 
 from hitless.orchestrator.control.actions import Health
 from hitless.orchestrator.control.observations import JobObservations
-from hitless.orchestrator.control.pauses import get_pause_to_check, get_subject_node, is_exempt
+from hitless.orchestrator.control.pauses import get_pause_to_check, is_exempt
 from hitless.orchestrator.driver import BlockedError, Blocker, Member, Node
+from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.state import JournalState, Operation
 from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.runtime.causes import add_causes

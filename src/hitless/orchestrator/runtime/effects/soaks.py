@@ -5,11 +5,13 @@ from collections.abc import Callable, Mapping
 from typing import NoReturn
 
 from hitless.orchestrator.control.actions import NodeCheck
+from hitless.orchestrator.control.node.gate import names_other_node
 from hitless.orchestrator.control.observations import Failure
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import list_excluded_components
 from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.planning.survey import has_selected
 from hitless.orchestrator.runtime import gates
 from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
@@ -111,9 +113,7 @@ class SoakChecks:
         transition = environment.get_transition(operation.plan)
         target, change = transition.target.manifest, operation.soaks.changes[node]
         status = await call_with_retry(lambda: environment.nodes.get_status(node), node)
-        if not gates.has_selected(
-            status, target, list_excluded_components(transition, change.role)
-        ):
+        if not has_selected(status, target, list_excluded_components(transition, change.role)):
             return "reverted"
         if baseline is None:
             baseline = await call_with_retry(lambda: driver.record_baseline(node), node)
@@ -136,7 +136,7 @@ class SoakChecks:
             nodes = [
                 node
                 for node, items in failures.items()
-                if not all(gates.names_other_node(item, node) for item in items)
+                if not all(names_other_node(item, node) for item in items)
             ]
             self._evidence.record_harm(soak, tuple(blockers), nodes)
         self._report_failure(Failure(tuple(outages or blockers)))

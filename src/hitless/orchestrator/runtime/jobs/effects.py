@@ -1,21 +1,22 @@
-"""Observes which job a node needs, and performs it. `decisions.jobs` decides when."""
+"""Observes which job a node needs, and performs it. `control.jobs` decides when."""
 
-import asyncio
 import logging
 
 from hitless.orchestrator.control.actions import DrainTarget, JobRequest
 from hitless.orchestrator.driver import BlockedError, Blocker, Node
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.cordons import OPERATOR_OWNER
 from hitless.orchestrator.model.errors import NotFoundError, RefusedError
-from hitless.orchestrator.model.state import Maintenance
+from hitless.orchestrator.model.transition import Transition
+from hitless.orchestrator.planning.survey import find_handoff_blockers
 from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import rules
 from hitless.orchestrator.runtime.jobs.drain import empty_host
-from hitless.orchestrator.runtime.jobs.runner import JobRunner, end_job, list_guests
+from hitless.orchestrator.runtime.node_runner import NodeRunner
+from hitless.orchestrator.runtime.survey import list_guests
 from hitless.protocol.node_api import NodeStatus, StaleEpochError
 
-OPERATOR_CORDON_OWNER = "operator"
 _log = logging.getLogger(__name__)
 
 
@@ -55,28 +56,25 @@ async def plan_job(
     return await _build_job(environment, node, "reboot", release, reboot)
 
 
-async def run_job(environment: Environment, maintenance: Maintenance) -> None:
+async def run_job(environment: Environment, job: records.JobStarted) -> None:
     """Run the journaled job until it ends or an operator removes its node. Raises BlockedError."""
-    job = maintenance.job
-    assert job is not None
-    task = asyncio.create_task(_run_guarded(environment, job))
     try:
-        while not (task.done() or maintenance.is_removed):
-            await asyncio.wait([task], timeout=1)
-    finally:
-        task.cancel()
-        await asyncio.wait([task])
-    if not task.cancelled():
-        return task.result()
-    if job.node in environment.recorder.state.maintenances:
-        await end_job(environment, job.node, "abandoned")
-    raise BlockedError(Blocker("member_unreachable", job.node, "an operator removed it"))
+        target = environment.get_bundle(job.release)
+        platform = environment.get_bundle(job.reboot.release) if job.reboot else target
+        runner = NodeRunner(environment, Transition("upgrade", target, platform), job.node)
+        await runner.run(is_adopted=True)
+    except (BlockedError, StaleEpochError):
+        raise
+    except Exception as error:  # It is reported, and does not end the leader.
+        _log.exception("the %s of %s failed", job.kind, job.node)
+        detail = f"{type(error).__name__}: {error}"
+        raise BlockedError(Blocker("step_failed", job.node, detail)) from None
 
 
 async def drain_host(environment: Environment, host: str) -> None:
     await environment.recorder.commit()
-    await environment.driver.cordon(host, OPERATOR_CORDON_OWNER)
-    await empty_host(environment, host, OPERATOR_CORDON_OWNER)
+    await environment.driver.cordon(host, OPERATOR_OWNER)
+    await empty_host(environment, host, OPERATOR_OWNER)
 
 
 async def _plan_update(
@@ -96,7 +94,7 @@ async def _plan_update(
         state, bundles, floor, status, is_registered=is_registered
     ):
         guests = await list_guests(environment, node.name)
-        if blockers := rules.find_handoff_blockers(node.name, guests):
+        if blockers := find_handoff_blockers(node.name, guests):
             raise BlockedError(*blockers)  # Here, so that a scan journals nothing.
         return await _plan_switch(environment, node, "update", floor, status)
     if mismatch:
@@ -155,14 +153,3 @@ async def _build_job(
         release=release,
         reboot=reboot,
     )
-
-
-async def _run_guarded(environment: Environment, job: records.JobStarted) -> None:
-    try:
-        await JobRunner(environment, job).run()
-    except (BlockedError, StaleEpochError):
-        raise
-    except Exception as error:  # As in a pass, it is reported and does not end the leader.
-        _log.exception("the %s of %s failed", job.kind, job.node)
-        detail = f"{type(error).__name__}: {error}"
-        raise BlockedError(Blocker("step_failed", job.node, detail)) from None

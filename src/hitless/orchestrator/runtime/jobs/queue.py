@@ -145,11 +145,12 @@ class JobQueue:
         observed.requests += requests
 
     async def _run_job(self, node: str) -> None:
-        observed, maintenance = self._observed, self._state.maintenances[node]
+        observed, job = self._observed, self._state.maintenances[node].job
+        assert job is not None
         observed.waiting = {r: item for r, item in observed.waiting.items() if r.node != node}
         observed.removed_nodes -= {node}
         try:
-            await effects.run_job(self._environment, maintenance)
+            await effects.run_job(self._environment, job)
         except BlockedError as error:
             observed.stalled[node] = error.blockers
             raise

@@ -5,7 +5,6 @@ from collections.abc import Iterable, Mapping
 from hitless.orchestrator.driver import Blocker, Member
 from hitless.orchestrator.model.records import RebootPending
 from hitless.orchestrator.model.state import JournalState
-from hitless.placement.model import Guest
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeStatus
 
@@ -92,12 +91,6 @@ def find_digest_mismatch(state: JournalState, status: NodeStatus) -> Blocker | N
     return None
 
 
-def runs_other_bundle(status: NodeStatus, bundle: Bundle) -> bool:
-    """Such a node refuses to stage `bundle`, and a switch would leave its processes alone."""
-    release = bundle.manifest.release
-    return release in status.selected.values() and status.staged.get(release) != bundle.digest
-
-
 def can_rejoin(
     bundles: Mapping[str, Bundle], status: NodeStatus, members: Iterable[Member]
 ) -> bool:
@@ -166,12 +159,3 @@ def list_due_reboots(state: JournalState, removed_nodes: Iterable[str]) -> list[
     skipped = state.deferred_hosts.union(removed_nodes, state.job_failures, state.maintenances)
     reboots = state.pending_reboots.values()
     return [reboot for reboot in reboots if reboot.is_automatic and reboot.node not in skipped]
-
-
-def find_handoff_blockers(node: str, guests: Iterable[Guest]) -> list[Blocker]:
-    detail = f"does not allow a handoff, which a switch of {node} in place needs"
-    return [
-        Blocker("guest_not_migratable", guest.guest_id, detail)
-        for guest in guests
-        if not guest.handoff
-    ]

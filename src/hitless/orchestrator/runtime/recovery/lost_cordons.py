@@ -4,13 +4,16 @@ from collections.abc import Collection
 
 from hitless.orchestrator.driver import Blocker, Node
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.cordons import (
+    FAILURE_OWNER,
+    JOB_OWNER,
+    UPGRADE_OWNER,
+)
 from hitless.orchestrator.runtime import gates
 from hitless.orchestrator.runtime.environment import Environment
-from hitless.orchestrator.runtime.jobs import runner
-from hitless.orchestrator.runtime.maintenance import CORDON_OWNER
 from hitless.orchestrator.runtime.survey import list_hosts
 
-_OWNERS = (CORDON_OWNER, runner.CORDON_OWNER)
+_OWNERS = (UPGRADE_OWNER, JOB_OWNER)
 
 
 async def remove_lost_cordons(environment: Environment, excluded: Collection[str] = ()) -> None:
@@ -33,7 +36,7 @@ async def _record_failure(
 ) -> None:
     """As after a failed update: the host is reported, and cordoned until it passes a gate."""
     driver, submit = environment.driver, environment.recorder.submit
-    await driver.cordon(node.name, runner.FAILURE_CORDON_OWNER)
+    await driver.cordon(node.name, FAILURE_OWNER)
     floor = (await driver.get_version()).floor
     submit(
         records.JobStarted(

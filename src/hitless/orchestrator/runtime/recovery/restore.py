@@ -11,9 +11,11 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from hitless.orchestrator.control.reporting import find_rollback_boundary
 from hitless.orchestrator.driver import BlockedError, Blocker, RecoveredState
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.cordons import (
+    UPGRADE_OWNER,
+)
 from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.orchestrator.model.plan import Plan, PlanStep
 from hitless.orchestrator.model.policy import Policy
@@ -23,7 +25,6 @@ from hitless.orchestrator.runtime.bundles import BundleCatalog, build_local_bund
 from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
 from hitless.orchestrator.runtime.environment import Environment, RefusedError, Transition
 from hitless.orchestrator.runtime.jobs.rules import have_only_joined, select_later_members
-from hitless.orchestrator.runtime.maintenance import CORDON_OWNER
 from hitless.orchestrator.runtime.recovery import lost_upgrade
 from hitless.orchestrator.runtime.recovery.lost_cordons import remove_lost_cordons
 from hitless.orchestrator.runtime.recovery.lost_upgrade import LostUpgrade
@@ -255,7 +256,7 @@ class UpgradeRecovery:
         rebooting = [
             name
             for name, host in hosts.items()
-            if CORDON_OWNER in host.cordons and transition.new.manifest.requires_reboot(name)
+            if UPGRADE_OWNER in host.cordons and transition.new.manifest.requires_reboot(name)
         ]
         postponed = (
             await list_postponed_undos(environment, transition, survey)
@@ -289,7 +290,7 @@ class UpgradeRecovery:
         )
         operation = self._state.operation
         assert operation is not None
-        if upgrade.is_rollback and find_rollback_boundary(operation) is None:
+        if upgrade.is_rollback and operation.find_rollback_boundary() is None:
             # So that `resume` does not install the release that the operator has rejected.
             transition = dataclasses.replace(transition, direction="rollback")
             nodes = find_remaining_nodes(transition, survey, self._state.platforms, hosts, {})

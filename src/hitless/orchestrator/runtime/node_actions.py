@@ -5,41 +5,38 @@ import functools
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from hitless.orchestrator.control.node.effects import ApplyAction
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.parts import list_excluded_components
+from hitless.orchestrator.model.parts import list_unswitched_components
+from hitless.orchestrator.model.state import Maintenance
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.environment import Environment
-from hitless.orchestrator.runtime.jobs.rules import runs_other_bundle
 from hitless.orchestrator.runtime.preflight import check_nodes
-from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeRefusedError, StepOutcome
 
 T = TypeVar("T")
-_MAX_ATTEMPT_COUNT = 3  # Of an action that restarts of the node agent interrupt.
 _PREPARE_REBOOT_TIMEOUT_S = 25.0  # Covers a database standby that is catching up.
 
 
 class NodeActions:
-    def __init__(self, environment: Environment, transition: Transition, node: str) -> None:
+    def __init__(
+        self, environment: Environment, transition: Transition, maintenance: Maintenance
+    ) -> None:
         self._nodes = environment.nodes
         self._driver = environment.driver
         self._recorder = environment.recorder
         self._server_checks = environment.server_checks
         self._transition = transition
-        self._node = node
-        self._maintenance = environment.recorder.state.maintenances[node]
-        # A job is outside the plan, and switches the whole node.
-        self.excluded_components = (
-            ()
-            if self._maintenance.job
-            else list_excluded_components(transition, self._maintenance.start.role)
-        )
-        # False for an adopted node with an intent, which an earlier pass may have sent.
-        self.is_first_action_unsent = not self._maintenance.has_actions
+        self._node = maintenance.start.node
+        self._maintenance = maintenance
+        self._intent_sequence = self._recorder.state.sequence  # The pending one is not later.
+        self.excluded_components = list_unswitched_components(transition, maintenance.start)
+        # False for an adopted node with an intent, which an earlier attempt may have sent.
+        self.is_unsent = not maintenance.has_actions
 
-    async def call(self, function: Callable[[], Awaitable[T]]) -> T:
+    async def _call(self, function: Callable[[], Awaitable[T]]) -> T:
         return await call_with_retry(function, self._node)
 
     def submit_intent(
@@ -49,71 +46,31 @@ class NodeActions:
         recorder, started_at = self._recorder, int(self._maintenance.started_at)
         step_id = f"{started_at}-{recorder.epoch}-{recorder.state.sequence + 1}"
         intent = records.ActionStarted(self._node, action, step_id, release, boot_id)
-        self._recorder.submit(intent)
+        recorder.submit(intent)
+        self._intent_sequence = recorder.state.sequence
         return intent
 
-    async def apply(
-        self, action: records.NodeAction, release: str, *, is_repeated: bool = False
-    ) -> StepOutcome:
-        """Adopt the journaled attempt if there is one; otherwise start another.
-
-        With `is_repeated`, the node has lost the effect of an attempt that has succeeded.
-        """
-        if (action, release) in self._maintenance.succeeded and not is_repeated:
-            return StepOutcome("succeeded")
-        if action not in ("switch", "restore") or not self._maintenance.start.runs_guests:
-            return await self._run_attempts(action, release)
-        await self.call(lambda: self._driver.prepare_switch(self._node))
-        outcome = await self._run_attempts(action, release)
-        await self.call(lambda: self._driver.finish_switch(self._node))
-        return outcome
-
-    async def _run_attempts(self, action: records.NodeAction, release: str) -> StepOutcome:
-        for _ in range(_MAX_ATTEMPT_COUNT):
-            intent = self._maintenance.pending
-            if intent is None or (intent.action, intent.release) != (action, release):
-                await self.cancel_pending()
-                boot_id = ""
-                if action == "reboot":
-                    status = await self.call(lambda: self._nodes.get_status(self._node))
-                    boot_id = status.boot_id
-                intent = self.submit_intent(action, release, boot_id)
-            await self._recorder.commit()
-            self.is_first_action_unsent = False
-            outcome = self._submit_outcome(intent, await self._send_staged(intent))
-            if outcome.state not in ("interrupted", "cancelled"):
-                break
-        return outcome
-
-    async def find_replacing_bundle(self) -> Bundle | None:
-        """Return the target of an update if the node runs a rejected bundle of the same name."""
-        job, state = self._maintenance.job, self._recorder.state
-        if not (job and job.kind == "update" and job.release in state.reused_releases):
-            return None
-        status = await self.call(lambda: self._nodes.get_status(self._node))
-        bundle = self._transition.old  # A job's `new` is the bundle with its reboot commands.
-        is_expected = bundle.digest == state.bundle_digests.get(job.release)
-        return bundle if is_expected and runs_other_bundle(status, bundle) else None
-
-    async def has_any_started(self) -> bool:
-        """An intent alone does not show that the node received it."""
-        intent = self._maintenance.pending
-        if self.is_first_action_unsent or self._maintenance.succeeded or intent is None:
-            return bool(self._maintenance.succeeded)
-        outcome = await self.call(lambda: self._nodes.observe(self._node, intent.step_id))
-        return outcome.state != "unknown"
+    async def apply_action(self, effect: ApplyAction) -> StepOutcome:
+        if (intent := self._maintenance.pending) is None:
+            boot_id = ""
+            if effect.action == "reboot":
+                boot_id = (await self._call(lambda: self._nodes.get_status(self._node))).boot_id
+            intent = self.submit_intent(effect.action, effect.release, boot_id)
+        await self._recorder.commit(self._intent_sequence)
+        self.is_unsent = False
+        return self._submit_outcome(intent, await self._send_staged(intent, effect))
 
     async def cancel_pending(self) -> None:
         """Make sure that the journaled action has either ended or will never start."""
         if (intent := self._maintenance.pending) is None:
             return
         await self._recorder.commit()
-        if self.is_first_action_unsent:
+        if self.is_unsent:
             outcome = StepOutcome("cancelled", detail="never sent")
         elif intent.action == "reboot":
             outcome = await self._wait_for_boot(intent, self._nodes.cancel)
         else:
-            outcome = await self.call(lambda: self._nodes.cancel(self._node, intent.step_id))
+            outcome = await self._call(lambda: self._nodes.cancel(self._node, intent.step_id))
         self._submit_outcome(intent, outcome)
 
     def _submit_outcome(self, intent: records.ActionStarted, outcome: StepOutcome) -> StepOutcome:
@@ -130,40 +87,38 @@ class NodeActions:
         )
         return outcome
 
-    async def _send_staged(self, intent: records.ActionStarted) -> StepOutcome:
+    async def _send_staged(self, intent: records.ActionStarted, effect: ApplyAction) -> StepOutcome:
         """A node that returns with an old or empty disk refuses until it has the bundle again."""
         try:
-            return await self._send(intent)
+            return await self._send(intent, effect)
         except BlockedError as error:
             if any(blocker.reason != "step_failed" for blocker in error.blockers):
                 raise
             nodes, transition = self._nodes, self._transition
-            staged = (await self.call(lambda: nodes.get_status(self._node))).staged
+            staged = (await self._call(lambda: nodes.get_status(self._node))).staged
             bundles = transition.list_bundles()
             if not (missing := [item for item in bundles if item.manifest.release not in staged]):
                 raise
         for bundle in missing:
-            await self.call(functools.partial(nodes.stage, self._node, bundle))
-        return await self._send(intent)
+            await self._call(functools.partial(nodes.stage, self._node, bundle))
+        return await self._send(intent, effect)
 
-    async def _send(self, intent: records.ActionStarted) -> StepOutcome:
+    async def _send(self, intent: records.ActionStarted, effect: ApplyAction) -> StepOutcome:
         nodes, node, action = self._nodes, self._node, intent.action
-        new_release = self._transition.new.manifest.release
-        replaced = [bundle.manifest for bundle in self._transition.replaced]
-        if any(item.release == intent.release and item.requires_reboot(node) for item in replaced):
-            new_release = intent.release  # Only its own commands install and undo its platform.
-        if action == "switch" and (bundle := await self.find_replacing_bundle()):
-            return await self.call(lambda: nodes.replace_bundle(node, intent.step_id, bundle))
+        new_release = effect.command_release
+        if effect.replaces_bundle:
+            bundle = self._transition.old  # A job's target.
+            return await self._call(lambda: nodes.replace_bundle(node, intent.step_id, bundle))
         if action == "switch" or action == "restore":
-            return await self.call(
+            return await self._call(
                 lambda: nodes.switch(node, intent.step_id, intent.release, self.excluded_components)
             )
         if action == "rejoin":
-            return await self.call(
+            return await self._call(
                 lambda: nodes.run_command(node, intent.step_id, intent.release, action)
             )
         if action != "reboot":
-            return await self.call(
+            return await self._call(
                 lambda: nodes.run_reboot_action(node, intent.step_id, new_release, action)
             )
         manifests = (bundle.manifest for bundle in self._transition.list_bundles())
@@ -191,7 +146,7 @@ class NodeActions:
         while True:
             try:
                 await self._require_other_servers()
-                return await self.call(lambda: self._driver.prepare_reboot(self._node))
+                return await self._call(lambda: self._driver.prepare_reboot(self._node))
             except BlockedError:
                 if loop.time() >= deadline:
                     raise
@@ -200,8 +155,8 @@ class NodeActions:
     async def _require_other_servers(self) -> None:
         if self._server_checks is None:
             return
-        checks, nodes = self._server_checks, await self.call(self._driver.list_nodes)
-        if blockers := await self.call(lambda: checks.check_replacements(self._node, nodes)):
+        checks, nodes = self._server_checks, await self._call(self._driver.list_nodes)
+        if blockers := await self._call(lambda: checks.check_replacements(self._node, nodes)):
             raise BlockedError(*blockers)
 
     async def _wait_for_boot(
@@ -212,7 +167,7 @@ class NodeActions:
         reboot = self._transition.new.manifest.reboot
         timeout_s = reboot.timeout_s if reboot else 0
         loop = asyncio.get_running_loop()
-        started_at = loop.time()  # A new pass grants the full timeout again.
+        started_at = loop.time()  # A new attempt grants the full timeout again.
         while True:
             try:
                 if (await self._nodes.get_status(node)).boot_id != intent.boot_id:

@@ -1,0 +1,1 @@
+"""The state machine of one node in maintenance. `machine.decide_node` is the entry point."""

@@ -1,0 +1,7 @@
+"""Blockers name their node at the start of their subject."""
+
+from hitless.orchestrator.driver import Blocker
+
+
+def get_subject_node(blocker: Blocker) -> str:
+    return blocker.subject.partition("/")[0]
