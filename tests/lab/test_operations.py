@@ -150,8 +150,8 @@ def test_uploaded_bundle_outlives_the_leader(cloud, tmp_path):
     (tmp_path / "truncated").write_bytes(cloud.bundle[:-1])
     output = cloud.run_hitless("release", "upload", tmp_path / "truncated", expected_code=1)
     assert "signature does not match" in output
-    (tmp_path / "large").write_bytes(bytes(MAX_BUNDLE_BYTES + 1))
-    url, options = cloud.description.server_urls[0], ("--data-binary", f"@{tmp_path}/large")
+    url = cloud.description.server_urls[0]
+    options = ("--data-binary", "start", "--header", f"Content-Length: {MAX_BUNDLE_BYTES + 1}")
     assert "forbidden" in call_server(cloud, f"{url}/v1/uploads", *options)
     assert "exceeds" in call_server(cloud, f"{url}/v1/uploads", *options, user="operator")
     assert "no bundle of release '2'" in cloud.run_hitless("check", "--to", "2", expected_code=1)

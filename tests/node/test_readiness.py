@@ -112,7 +112,7 @@ async def test_full_disk_is_found_ahead_and_named_by_staging(stopped_node):
         with pytest.raises(OSError, match="No space"):
             (directory / "filler").write_bytes(bytes(2 << 20))
         assert f"in {directory}: No space left on device" in await find_problems(node, bundle)
-        with pytest.raises(NodeRefusedError, match=r"No space left on device: .*/2\.bundle"):
+        with pytest.raises(NodeRefusedError, match=r"No space left on device: .*/state/upload-"):
             await node.client.stage(node.name, bundle)
     finally:
         subprocess.run(["umount", "--lazy", directory], check=True)

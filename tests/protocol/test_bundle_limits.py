@@ -20,6 +20,6 @@ def test_pack_refuses_what_no_reader_accepts(limit, monkeypatch):
 async def test_preflight_inflates_no_bundle(monkeypatch):
     """That would block the leader's loop for longer than its lease."""
     opened = bundle.open_bundle(CONTENT, KEYS.public)
-    monkeypatch.setattr(bundle, "_read_archive", Mock(side_effect=AssertionError))
+    monkeypatch.setattr(bundle, "ArchiveFiles", Mock(side_effect=AssertionError))
     nodes = Mock(check_readiness=AsyncMock(return_value=ReadinessReport((), KEYS.public)))
     assert await check_nodes(nodes, ["node"], [opened]) == []

@@ -1,5 +1,7 @@
 """Which bundle a leader uses, with the journal's database and its own files."""
 
+import random
+
 import pytest
 
 from hitless.database.client import Database
@@ -15,6 +17,8 @@ from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.protocol.bundle import open_bundle, pack_bundle
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.leadership.election import Candidate
+from hitless.server.storage import bundle_chunks
+from hitless.server.storage.backup import fetch_backup, restore_backup
 from hitless.server.storage.bundle_store import (
     MAX_UPLOAD_COUNT,
     RETAINED_BUNDLE_COUNT,
@@ -39,6 +43,7 @@ REBUILT = {release: build_bundle(release, b"rebuilt") for release in ("1", "2")}
 class Servers:
     def __init__(self, database, key_path, recorder):
         self.recorder = recorder
+        self.database = database
         self.create_store = lambda: PostgresBundleStore(database, key_path)
 
     async def load_catalog(self, files):
@@ -126,3 +131,53 @@ async def test_bundles_of_the_transition_and_of_pending_reboots_are_not_pruned(s
     replaced = tuple(build_bundle(f"2.{index}") for index in range(RETAINED_BUNDLE_COUNT))
     await catalog.save_transition(Transition("upgrade", OLD, NEW, replaced))
     assert {"0", "1", "2", "2.0"} <= set(await servers.load_catalog({}))
+
+
+async def count_chunks(database):
+    return await database.fetch_value("SELECT count(*) FROM bundle_chunks")
+
+
+@pytest.fixture
+def large_bundle(monkeypatch):
+    """It has four chunks."""
+    monkeypatch.setattr(bundle_chunks, "MAX_INLINE_BYTES", 1000)
+    monkeypatch.setattr(bundle_chunks, "CHUNK_BYTES", 1000)
+    return build_bundle("3", random.Random(1).randbytes(3000))
+
+
+async def test_chunks_are_stored_once_and_for_as_long_as_a_row_needs_them(servers, large_bundle):
+    store, follower, epoch = servers.create_store(), servers.create_store(), servers.recorder.epoch
+    with pytest.raises(StaleEpochError):
+        await store.uploads.save_bundle(large_bundle, epoch - 1, replace=False)
+    assert await count_chunks(servers.database) == 0
+    await store.uploads.save_bundle(large_bundle, epoch, replace=False)
+    await store.save([OLD, large_bundle], epoch)
+    await store.uploads.remove_bundle("3", epoch)
+    assert await count_chunks(servers.database) == 4
+    await follower.refresh()
+    assert follower.bundles["3"].files["content"] == large_bundle.files["content"]
+    await store.save([build_bundle("3")], epoch)
+    assert await count_chunks(servers.database) == 0
+
+
+async def test_missing_chunks_are_stored_and_read_by_the_next_attempt(servers, large_bundle):
+    store, follower, epoch = servers.create_store(), servers.create_store(), servers.recorder.epoch
+    await store.save([large_bundle], epoch)
+    await servers.database.execute("DELETE FROM bundle_chunks WHERE number > 1")
+    await follower.refresh()
+    assert follower.bundles == {}
+    await store.save([large_bundle], epoch)
+    await follower.refresh()
+    assert follower.bundles == {"3": large_bundle}
+
+
+async def test_backup_holds_a_large_bundle_whole(servers, large_bundle):
+    database = servers.database
+    await servers.create_store().save([large_bundle], servers.recorder.epoch)
+    backup = await fetch_backup(database)
+    assert backup.bundles == [("3", large_bundle.digest, large_bundle.content)]
+    for table in ("bundles", "bundle_chunks"):
+        await database.execute(f"DELETE FROM {table}")
+    await restore_backup(database, backup, await JournalStore(database).get_lease())
+    await (follower := servers.create_store()).refresh()
+    assert (follower.bundles, await count_chunks(database)) == ({"3": large_bundle}, 4)

@@ -1,9 +1,13 @@
 """Atomic, durable file replacement, and files that hold a secret."""
 
 import contextlib
+import mmap
 import os
 from collections.abc import Iterator
 from pathlib import Path
+from typing import IO
+
+Buffer = bytes | mmap.mmap
 
 
 @contextlib.contextmanager
@@ -16,7 +20,7 @@ def add_path_to_errors(path: Path) -> Iterator[None]:
         raise
 
 
-def write_file(path: Path, content: bytes, *, mode: int = 0o600, sync: bool = True) -> None:
+def write_file(path: Path, content: Buffer, *, mode: int = 0o600, sync: bool = True) -> None:
     """Replace `path` atomically. With `sync`, the new content survives a power loss."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
     try:
@@ -31,6 +35,14 @@ def write_file(path: Path, content: bytes, *, mode: int = 0o600, sync: bool = Tr
         temporary_path.unlink(missing_ok=True)
     if sync:
         sync_directory(path.parent)
+
+
+def map_file(file: IO[bytes]) -> Buffer:
+    """Return the content of `file` without a copy. It outlives `file`, which must not change."""
+    file.flush()
+    if not os.fstat(file.fileno()).st_size:
+        return b""
+    return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 
 
 def read_secret(path: str) -> str:

@@ -16,6 +16,7 @@ from typing import NoReturn, get_args
 
 import msgspec
 
+from hitless.linux.files import Buffer
 from hitless.linux.notify import notify_ready
 from hitless.node.certificates.certificate_keeper import CertificateKeeper
 from hitless.node.certificates.daemon_certificates import list_daemon_tls_configs
@@ -31,6 +32,7 @@ from hitless.node.steps import RUNNING, StepRunner
 from hitless.node.supervision.process import ServiceError
 from hitless.node.supervision.services import ComponentManager
 from hitless.node.supervision.supervisor import ProcessSupervisor
+from hitless.node.uploads import BundleUpload
 from hitless.protocol import node_messages
 from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.bundle import BundleError
@@ -38,7 +40,7 @@ from hitless.protocol.certificates import CERTIFICATES_QUERY
 from hitless.protocol.configuration import ConfigurationError, NodeConfig
 from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
-from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
+from hitless.protocol.node_messages import NODE_API_VERSION, BundleChunk, NodeRequest
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 from hitless.protocol.supervised import configure_process
 from hitless.protocol.usage import NODE_AGENT
@@ -79,6 +81,7 @@ class NodeAgent:
         self._state = NodeState(Path(config.state_directory, "node-state.jsonl"))
         self._releases = ReleaseStore(config)
         self._replicas = ReplicaStore(config.state_directory)
+        self._upload = BundleUpload(config.state_directory)
         self._services = ComponentManager(config, self._releases)
         self._steps = StepRunner(self._state, self._services.get_selection)
         self._installation = InstallationSteps(config.release_key)
@@ -182,8 +185,11 @@ class NodeAgent:
                 revision, content = msgspec.msgpack.decode(request.content, type=tuple[int, bytes])
                 self._replicas.save_replica(request.name, request.epoch, revision, content)
                 return None
+            case "upload":
+                chunk = msgspec.msgpack.decode(request.content, type=BundleChunk)
+                return await asyncio.to_thread(self._upload.append_chunk, chunk)
             case "stage_installation":
-                await self._installation.stage_bundle(request.content)
+                await self._installation.stage_bundle(await self._take_bundle(request))
                 return None
             case "switch_installation":
                 version = self._installation.get_staged_version(request.release)
@@ -202,7 +208,8 @@ class NodeAgent:
                     excluded = msgspec.msgpack.decode(request.content, type=tuple[str, ...])
                 return await self._steps.run(intent, lambda: self._switch(release, excluded))
             case "replace_bundle":
-                return await self._steps.run(intent, lambda: self._replace_bundle(request.content))
+                bundle = await self._take_bundle(request)
+                return await self._steps.run(intent, lambda: self._replace_bundle(bundle))
             case "run_reboot_action" | "run_command":
                 release = self._releases.get_release(request.release)
                 command = self._find_command(method, release, request.name)
@@ -269,9 +276,14 @@ class NodeAgent:
             return
         await self._services.discard_successors()
         if method == "stage":
+            content = await self._take_bundle(request)
             releases_in_use = set(self._services.get_selection().values())
             # In a thread, so that a slow disk does not delay the recovery of a crashed service.
-            await asyncio.to_thread(self._releases.stage, request.content, releases_in_use)
+            await asyncio.to_thread(self._releases.stage, content, releases_in_use)
+
+    async def _take_bundle(self, request: NodeRequest) -> Buffer:
+        """A server of hitless 0.2.1 sends the bundle in the request itself."""
+        return request.content or await asyncio.to_thread(self._upload.take_bundle, request.name)
 
     async def _switch(self, release: StagedRelease, excluded: tuple[str, ...]) -> StepOutcome:
         def list_pending() -> list[str]:
@@ -280,9 +292,9 @@ class NodeAgent:
         unresponsive = await self._services.find_unresponsive(release, list_pending())
         return unresponsive or await self._services.switch(release, list_pending(), excluded)
 
-    async def _replace_bundle(self, content: bytes) -> StepOutcome:
+    async def _replace_bundle(self, content: Buffer) -> StepOutcome:
         """Processes are known by their release's name, so each one is replaced."""
-        with self._releases.replace_bundle(content) as release:
+        async with self._releases.replace_bundle(content) as release:
             await self._services.discard_successors()
             names = list(release.components)
             outcome = await self._services.find_unresponsive(release, names)
@@ -341,7 +353,7 @@ class NodeAgent:
             outcome = await run_command(command, reboot.timeout_s, on_start=create_marker)
             # A negative code is a signal, which the shutdown itself sends.
             if outcome.state == "failed" and (outcome.exit_code or 0) >= 0:
-                self._steps.record_outcome(intent, outcome)
+                await self._steps.record_outcome(intent, outcome)
 
         async def start_reboot() -> StepOutcome:
             self._tasks.spawn_isolated(run_reboot_command())

@@ -9,8 +9,9 @@ from typing import Any
 
 import msgspec
 
+from hitless.node.transfers import TransferWindow, upload_bundle
 from hitless.protocol import node_messages
-from hitless.protocol.bundle import Bundle
+from hitless.protocol.bundle import MAX_INLINE_BYTES, Bundle
 from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import (
     NodeRefusedError,
@@ -20,7 +21,7 @@ from hitless.protocol.node_api import (
     StaleEpochError,
     StepOutcome,
 )
-from hitless.protocol.node_messages import NODE_API_VERSION, NodeRequest
+from hitless.protocol.node_messages import NODE_API_VERSION, BundleChunk, NodeRequest
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 from hitless.rpc.peer import Peer, RemoteError, connect_tls
 
@@ -46,6 +47,8 @@ class NodeClient:
         self._silent_peers = weakref.WeakSet[Peer]()  # A retry would only double their timeout.
         self._authorities: dict[str, tuple[str, int]] = {}
         self._connect_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
+        self._upload_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
+        self._transfer_window = TransferWindow()
 
     def close(self) -> None:
         for peer in self._peers.values():
@@ -62,14 +65,14 @@ class NodeClient:
 
     async def stage(self, node: str, bundle: Bundle) -> None:
         if (await self.get_status(node)).staged.get(bundle.manifest.release) != bundle.digest:
-            await self._call_with_epoch(node, "stage", content=bundle.content)
+            await self._call_with_bundle(node, "stage", bundle)
 
     async def get_installation(self, node: str) -> InstallationStatus:
         reply = await self._call(node, "get_installation", NodeRequest())
         return msgspec.msgpack.decode(reply, type=InstallationStatus)
 
     async def stage_installation(self, node: str, bundle: Bundle) -> None:
-        await self._call_with_epoch(node, "stage_installation", content=bundle.content)
+        await self._call_with_bundle(node, "stage_installation", bundle)
 
     async def switch_installation(self, node: str, step_id: str, release: str) -> None:
         await self._call_with_epoch(node, "switch_installation", step_id=step_id, release=release)
@@ -90,9 +93,8 @@ class NodeClient:
         )
 
     async def replace_bundle(self, node: str, step_id: str, bundle: Bundle) -> StepOutcome:
-        return await self._call_step(
-            node, "replace_bundle", step_id=step_id, content=bundle.content
-        )
+        reply = await self._call_with_bundle(node, "replace_bundle", bundle, step_id=step_id)
+        return msgspec.msgpack.decode(reply, type=StepOutcome)
 
     async def run_reboot_action(
         self, node: str, step_id: str, release: str, action: RebootAction
@@ -135,6 +137,29 @@ class NodeClient:
             if f"unknown method {method!r}" not in str(error):
                 raise
             return b""  # A node agent before 0.2.1 keeps no replica.
+
+    async def _call_with_bundle(
+        self, node: str, method: str, bundle: Bundle, **fields: Any
+    ) -> bytes:
+        async def send_chunk(chunk: BundleChunk) -> int:
+            reply = await self._call_with_epoch(
+                node, "upload", content=msgspec.msgpack.encode(chunk)
+            )
+            return msgspec.msgpack.decode(reply, type=int)
+
+        async with self._upload_locks[node]:  # A node holds one upload.
+            try:
+                offset = await send_chunk(BundleChunk(bundle.digest, len(bundle.content)))
+            except NodeRefusedError as error:  # A node agent of hitless 0.2.1 lacks the method.
+                if len(bundle.content) > MAX_INLINE_BYTES:
+                    raise NodeRefusedError(
+                        f"{error}; a bundle of over {MAX_INLINE_BYTES} bytes needs hitless 0.3.0"
+                    ) from None
+                fields["content"] = bytes(bundle.content)
+            else:
+                await upload_bundle(bundle, offset, send_chunk, self._transfer_window)
+                fields["name"] = bundle.digest
+            return await self._call_with_epoch(node, method, **fields)
 
     async def _call_step(self, node: str, method: str, **fields: Any) -> StepOutcome:
         return msgspec.msgpack.decode(

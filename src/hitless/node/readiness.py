@@ -67,8 +67,9 @@ def _find_disk_problems(config: NodeConfig, bundles: Collection[BundleSummary]) 
     """Allocates the space, which also detects a quota, a read-only mount and a lack of inodes."""
     packed_bytes = sum(bundle.packed_bytes for bundle in bundles)
     extracted_bytes = sum(bundle.extracted_bytes for bundle in bundles)
+    upload_bytes = max((bundle.packed_bytes for bundle in bundles), default=0)
     required_bytes = {
-        config.state_directory: _RESERVE_BYTES + packed_bytes,
+        config.state_directory: _RESERVE_BYTES + packed_bytes + upload_bytes,
         config.runtime_directory: _RESERVE_BYTES + packed_bytes + extracted_bytes,
     }
     with contextlib.ExitStack() as stack:  # Both directories may be on one file system.

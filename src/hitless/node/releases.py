@@ -5,16 +5,18 @@ runtime directory holds a second copy and the extracted files, which are verifie
 again after each reboot. Either copy restores the other. Staging deletes obsolete releases.
 """
 
+import asyncio
 import contextlib
 import dataclasses
+import hashlib
 import logging
 import re
 import shutil
 import sys
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import AsyncIterator, Collection, Iterable
 from pathlib import Path
 
-from hitless.linux.files import write_file
+from hitless.linux.files import Buffer, map_file, write_file
 from hitless.node.requirements import find_unmet_requirements
 from hitless.protocol.bundle import Bundle, BundleError, extract_bundle, load_bundle, open_bundle
 from hitless.protocol.configuration import NodeConfig
@@ -28,6 +30,11 @@ _log = logging.getLogger(__name__)
 
 def _substitute(text: str, variables: dict[str, str]) -> str:
     return _PLACEHOLDER.sub(lambda match: variables.get(match[1], match[0]), text)
+
+
+def _compute_digest(path: Path) -> str:
+    with open(path, "rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -72,7 +79,7 @@ class ReleaseStore:
     def stage_initial_bundle(self) -> StagedRelease:
         return self._install(load_bundle(self._config.initial_bundle, self._config.release_key))
 
-    def stage(self, content: bytes, releases_in_use: Collection[str]) -> None:
+    def stage(self, content: Buffer, releases_in_use: Collection[str]) -> None:
         bundle = open_bundle(content, Path(self._config.release_key).read_bytes())
         name = bundle.manifest.release
         staged = self.staged.get(name)
@@ -86,13 +93,14 @@ class ReleaseStore:
         except OSError as error:
             _log.warning("cannot delete the obsolete releases: %s", error)
 
-    @contextlib.contextmanager
-    def replace_bundle(self, content: bytes) -> Iterator[StagedRelease]:
+    @contextlib.asynccontextmanager
+    async def replace_bundle(self, content: Buffer) -> AsyncIterator[StagedRelease]:
         """Yield another bundle of a release in use. It is staged only if the block succeeds."""
-        bundle = open_bundle(content, Path(self._config.release_key).read_bytes())
+        release_key = Path(self._config.release_key).read_bytes()
+        bundle = await asyncio.to_thread(open_bundle, content, release_key)
         self.check_manifest(bundle.manifest)
-        yield self._build_release(bundle)
-        self._install(bundle)
+        yield await asyncio.to_thread(self._build_release, bundle)
+        await asyncio.to_thread(self._install, bundle)
 
     def _delete_obsolete(self, required: set[str]) -> None:
         """Keep the `required` releases, and those one upgrade or rollback away from them."""
@@ -114,7 +122,9 @@ class ReleaseStore:
 
     def _restore(self, path: Path) -> None:
         try:
-            bundle = load_bundle(path, self._config.release_key)
+            release_key = Path(self._config.release_key).read_bytes()
+            with open(path, "rb") as file:
+                bundle = open_bundle(map_file(file), release_key, is_extracted=True)
             self._extract(bundle)
             self._save(bundle)
         except (BundleError, OSError) as error:
@@ -159,7 +169,7 @@ class ReleaseStore:
     def _save(self, bundle: Bundle) -> None:
         for directory in (self._durable_directory, self._runtime_directory):
             path = directory / f"{bundle.manifest.release}.bundle"
-            if not path.exists() or path.read_bytes() != bundle.content:
+            if not path.exists() or _compute_digest(path) != bundle.digest:
                 write_file(path, bundle.content, sync=directory is self._durable_directory)
 
     def _extract(self, bundle: Bundle) -> StagedRelease:

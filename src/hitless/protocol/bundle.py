@@ -3,46 +3,42 @@
 import dataclasses
 import hashlib
 import io
-import lzma
 import os
 import shutil
+import tempfile
 import zipfile
-import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path, PurePosixPath
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from hitless.linux.files import add_path_to_errors
+from hitless.linux.files import Buffer, add_path_to_errors, map_file
+from hitless.protocol.archive import ArchiveFiles
+from hitless.protocol.archive import BundleError as BundleError
 from hitless.protocol.configuration import ConfigurationError, decode_toml
 from hitless.protocol.manifest import Manifest
 
 MAGIC = b"hitless-bundle-1\n"
 MANIFEST_PATH = "manifest.toml"
-MAX_BUNDLE_BYTES = 15 << 20
-MAX_EXTRACTED_BYTES = 256 << 20
-MAX_FILE_COUNT = 10_000
+MAX_BUNDLE_BYTES = 1 << 30
+MAX_INLINE_BYTES = 15 << 20  # Fits one frame or one row. It is also the limit of hitless 0.2.1.
+MAX_EXTRACTED_BYTES = 4 << 30
+MAX_FILE_COUNT = 100_000
 _ARCHIVE_OFFSET = len(MAGIC) + 64
-_ARCHIVE_ERRORS = (
-    *(zipfile.BadZipFile, zlib.error, lzma.LZMAError),
-    *(RuntimeError, ValueError, OSError, EOFError),
-)
-
-
-class BundleError(ValueError):
-    pass
 
 
 @dataclasses.dataclass(frozen=True)
 class Bundle:
-    """A bundle whose signature and paths were verified."""
+    """A bundle whose signature and paths were verified. A large one's content is a mapped file."""
 
     manifest: Manifest
     digest: str
-    content: bytes = dataclasses.field(default=b"", repr=False)
-    files: Mapping[str, bytes] = dataclasses.field(default_factory=dict, repr=False)
+    content: Buffer = dataclasses.field(default=b"", repr=False, compare=False)
+    files: Mapping[str, bytes] = dataclasses.field(default_factory=dict, repr=False, compare=False)
+    file_sizes: tuple[int, ...] = dataclasses.field(default=(), repr=False, compare=False)
+    release_key: bytes = dataclasses.field(default=b"", repr=False, compare=False)  # It verified.
 
 
 def pack_bundle(files: Mapping[str, bytes], private_key_pem: bytes) -> bytes:
@@ -67,11 +63,11 @@ def pack_archive(files: Mapping[str, bytes], compression: int) -> bytes:
     return output.getvalue()
 
 
-def verify_signature(content: bytes, public_key_pem: bytes) -> None:
+def verify_signature(content: Buffer, public_key_pem: bytes) -> None:
     """Raises BundleError. Unlike `open_bundle`, it inflates nothing."""
     if len(content) > MAX_BUNDLE_BYTES:
         raise BundleError(f"bundle of {len(content)} bytes exceeds {MAX_BUNDLE_BYTES}")
-    if not content.startswith(MAGIC):
+    if content[: len(MAGIC)] != MAGIC:
         raise BundleError(f"not a bundle: expected the header {MAGIC!r}")
     try:
         key = serialization.load_pem_public_key(public_key_pem)
@@ -80,21 +76,43 @@ def verify_signature(content: bytes, public_key_pem: bytes) -> None:
     if not isinstance(key, Ed25519PublicKey):
         raise BundleError(f"the release key is a {type(key).__name__}, expected Ed25519")
     try:
-        key.verify(content[len(MAGIC) : _ARCHIVE_OFFSET], content[_ARCHIVE_OFFSET:])
+        key.verify(content[len(MAGIC) : _ARCHIVE_OFFSET], _get_archive(content))
     except InvalidSignature:
         raise BundleError("the bundle's signature does not match the release key") from None
 
 
-def open_bundle(content: bytes, public_key_pem: bytes) -> Bundle:
-    """Verify the signature before parsing anything else. Raises BundleError."""
+def compute_digest(content: Buffer) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+def open_bundle(content: Buffer, public_key_pem: bytes, *, is_extracted: bool = False) -> Bundle:
+    """Verify the signature before parsing anything else. Raises BundleError.
+
+    It inflates each file once, to find a damaged one, unless the bundle `is_extracted` already.
+    """
     verify_signature(content, public_key_pem)
-    files = _read_archive(content[_ARCHIVE_OFFSET:])
-    return Bundle(_check_files(files), hashlib.sha256(content).hexdigest(), content, files)
+    files = ArchiveFiles(_get_archive(content))
+    file_sizes = tuple(entry.file_size for entry in files.entries)
+    _check_sizes(file_sizes)
+    _check_paths(entry.filename for entry in files.entries)
+    for path in () if is_extracted else files:
+        for _ in files.read_blocks(path):
+            pass
+    return Bundle(
+        _check_files(files), compute_digest(content), content, files, file_sizes, public_key_pem
+    )
 
 
 def load_bundle(path: str | Path, public_key_path: str | Path) -> Bundle:
+    """Verify a private copy of the file at `path`, which another program may overwrite."""
     with open(path, "rb") as file:
-        content = file.read(MAX_BUNDLE_BYTES + 1)
+        content: Buffer = file.read(MAX_INLINE_BYTES + 1)
+        if len(content) > MAX_INLINE_BYTES:
+            with tempfile.TemporaryFile() as copy:
+                copy.write(content)
+                while copy.tell() <= MAX_BUNDLE_BYTES and (block := file.read(1 << 20)):
+                    copy.write(block)
+                content = map_file(copy)
     try:
         return open_bundle(content, Path(public_key_path).read_bytes())
     except BundleError as error:
@@ -107,28 +125,21 @@ def extract_bundle(bundle: Bundle, directory: Path) -> None:
     shutil.rmtree(partial_directory, ignore_errors=True)
     partial_directory.mkdir(parents=True)
     try:
-        for name, content in bundle.files.items():
+        for name in (files := ArchiveFiles(_get_archive(bundle.content))):
             with add_path_to_errors(directory / name):
                 (partial_directory / name).parent.mkdir(parents=True, exist_ok=True)
-                (partial_directory / name).write_bytes(content)
+                with open(partial_directory / name, "wb") as file:
+                    file.writelines(files.read_blocks(name))
         partial_directory.rename(directory)
     finally:
         shutil.rmtree(partial_directory, ignore_errors=True)
 
 
-def _read_archive(content: bytes) -> dict[str, bytes]:
-    try:
-        with zipfile.ZipFile(io.BytesIO(content)) as archive:
-            entries = [entry for entry in archive.infolist() if not entry.is_dir()]
-            _check_sizes([entry.file_size for entry in entries])
-            _check_paths([entry.filename for entry in entries])
-            # Without a size, zipfile inflates all data, whatever size the entry declares.
-            return {e.filename: archive.open(e).read(e.file_size + 1) for e in entries}
-    except _ARCHIVE_ERRORS as error:
-        raise BundleError(f"invalid archive: {error}") from None
+def _get_archive(content: Buffer) -> memoryview:
+    return memoryview(content)[_ARCHIVE_OFFSET:]
 
 
-def _check_sizes(file_sizes: list[int]) -> None:
+def _check_sizes(file_sizes: Sequence[int]) -> None:
     if len(file_sizes) > MAX_FILE_COUNT:
         raise BundleError(f"{len(file_sizes)} files exceed the limit of {MAX_FILE_COUNT}")
     if (size := sum(file_sizes)) > MAX_EXTRACTED_BYTES:

@@ -5,6 +5,10 @@ confirms its epoch with a quorum after it has learned the session, so the first 
 receives is at least as new as any that it knew before, whatever happened to its disk.
 """
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from hitless.protocol.configuration import Strict
 
 NODE_API_VERSION = 1
@@ -19,7 +23,16 @@ class NodeRequest(Strict, frozen=True, omit_defaults=True):
     step_id: str = ""
     release: str = ""
     component: str = ""
-    name: str = ""  # A query, a reboot action or a schema step.
+    name: str = ""  # A query, a reboot action, a schema step or an uploaded bundle's digest.
     content: bytes = b""  # A bundle, or a query's argument.
     boot_id: str = ""
     boot_release: str = ""
+
+
+class BundleChunk(Strict, frozen=True):
+    """The content of the method `upload`."""
+
+    digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    bundle_bytes: int
+    offset: Annotated[int, Meta(ge=0)] = 0
+    data: bytes = b""

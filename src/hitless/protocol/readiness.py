@@ -38,5 +38,5 @@ def summarize_bundle(bundle: Bundle) -> BundleSummary:
         bundle.manifest.format_version,
         bundle.files.get(MANIFEST_PATH, b""),
         len(bundle.content),
-        sum(len(content) + _BLOCK_BYTES for content in bundle.files.values()),
+        sum(size + _BLOCK_BYTES for size in bundle.file_sizes),
     )

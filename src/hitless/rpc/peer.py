@@ -17,6 +17,7 @@ from typing import cast
 import msgspec
 
 from hitless.rpc.acceptor import Acceptor
+from hitless.rpc.progress import TransferProgress
 from hitless.rpc.tls import Identity, get_identity
 
 MAX_FRAME_BYTES = 16 << 20
@@ -80,7 +81,7 @@ class Peer(asyncio.Protocol):
         self._requests: set[asyncio.Task[None]] = set()
 
     async def call(self, method: str, body: bytes, *, version: int = 0, timeout_s: float) -> bytes:
-        """Return the reply's body.
+        """Return the reply's body. `timeout_s` starts again whenever a slow frame advances.
 
         Raises RemoteError for a refusal. After ConnectionError or TimeoutError (both are OSError)
         the outcome is unknown.
@@ -90,18 +91,28 @@ class Peer(asyncio.Protocol):
                 f"connection closed before the call of {method}{self._close_cause}"
             )
         call_id = next(self._call_ids)
-        future: asyncio.Future[Frame | None] = asyncio.get_running_loop().create_future()
+        future: asyncio.Future[Frame | None] = self._loop.create_future()
+
+        timer: asyncio.TimerHandle
+
+        def check_timeout() -> None:
+            nonlocal timer
+            if (deadline := self._progress.last_time + timeout_s) > self._loop.time():
+                timer = self._loop.call_at(deadline, check_timeout)
+            elif not future.done():
+                future.set_exception(TimeoutError(f"no reply to {method} within {timeout_s:g} s"))
+
         self._calls[call_id] = future
+        timer = self._loop.call_later(timeout_s, check_timeout)
         try:
             self._send(Frame(FrameKind.REQUEST, call_id, method, version, body))
-            async with asyncio.timeout(timeout_s):
-                reply = await future
-        except TimeoutError:
-            raise TimeoutError(f"no reply to {method} within {timeout_s:g} s") from None
+            reply = await future
+        except (TimeoutError, asyncio.CancelledError):
+            self._send(Frame(FrameKind.ABANDON, call_id, "", 0, b""))
+            raise
         finally:
+            timer.cancel()
             del self._calls[call_id]
-            if future.cancelled():
-                self._send(Frame(FrameKind.ABANDON, call_id, "", 0, b""))
         if reply is None:
             raise ConnectionError(
                 f"connection closed during the call of {method}{self._close_cause}"
@@ -122,6 +133,8 @@ class Peer(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._loop = asyncio.get_running_loop()
+        self._progress = TransferProgress(transport)
         self._peers.add(self)
         if (ssl_object := transport.get_extra_info("ssl_object")) is not None:
             self.identity = get_identity(ssl_object)
@@ -144,6 +157,7 @@ class Peer(asyncio.Protocol):
                 self._reject(f"frame of {end} bytes exceeds {max_size}")
                 return
             if len(buffer) < end:
+                self._progress.record_partial_frame()
                 return
             try:
                 frame = _frame_decoder.decode(buffer[_HEADER_BYTES:end])
@@ -151,6 +165,7 @@ class Peer(asyncio.Protocol):
                 self._reject(f"malformed frame: {error}")
                 return
             del buffer[:end]
+            self._progress.record_complete_frame()
             self._dispatch(frame)
 
     def _reject(self, reason: str) -> None:
@@ -211,6 +226,7 @@ class Peer(asyncio.Protocol):
                 self._transport.write(content)
             else:
                 self._write_chunks(content)
+                self._progress.watch_output()
 
     def _write_chunks(self, content: bytes) -> None:
         """OpenSSL's output buffer keeps the size of the connection's largest write."""

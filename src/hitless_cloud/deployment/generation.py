@@ -69,7 +69,7 @@ def _write_deployment(inventory: Inventory, directory: Path) -> Outcome:
     }
     credentials = Credentials(directory, is_first_run=not output_directory.exists())
     bundle = credentials.ensure_bundle(str(inventory.release))
-    shared_files |= {str(BUNDLE_FILE): bundle.content, "schema.sql": _format_schema(bundle)}
+    shared_files |= {str(BUNDLE_FILE): bytes(bundle.content), "schema.sql": _format_schema(bundle)}
     nodes = inventory.list_nodes()
     node_files = NodeFiles(inventory, nodes, credentials)
     files_by_node = {node.name: node_files.list_files(node) for node in nodes}

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 from pathlib import Path
 
+from hitless.linux.files import Buffer
 from hitless.node.self_upgrade.daemons import list_daemons
 from hitless.node.self_upgrade.installations import (
     find_installations,
@@ -35,7 +36,7 @@ class InstallationSteps:
             tuple(list_daemons(installations.root)),
         )
 
-    async def stage_bundle(self, content: bytes) -> None:
+    async def stage_bundle(self, content: Buffer) -> None:
         def install_bundle() -> None:
             bundle = open_bundle(content, self._release_key.read_bytes())
             get_installations().install_bundle(bundle)
@@ -50,7 +51,8 @@ class InstallationSteps:
 
     async def start_replacement(self, step_id: str, version: str) -> StepOutcome:
         """The result stands in the node state. `observe_step` overrides it while it can."""
-        child = Replacement(get_installations()).start_step(step_id, version)
+        start_step = Replacement(get_installations()).start_step
+        child = await asyncio.to_thread(start_step, step_id, version)  # It syncs a file.
         self._tasks.spawn(wait_for_exit(child.pid)).add_done_callback(lambda _: child.poll())
         return StepOutcome("interrupted")
 

@@ -268,9 +268,8 @@ class SystemdSupervisor:
         self._ready = False
         try:
             self._environment_path.parent.mkdir(exist_ok=True)
-            write_file(
-                self._environment_path, b"#%b\n%b" % (msgspec.json.encode(header), lines.encode())
-            )
+            content = b"#%b\n%b" % (msgspec.json.encode(header), lines.encode())
+            await asyncio.to_thread(write_file, self._environment_path, content)
         except OSError as error:
             raise ServiceError(f"cannot write {self._environment_path}: {error}") from None
         # After a release that crashes at its start, the unit's start limit would refuse this.

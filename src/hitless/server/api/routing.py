@@ -5,6 +5,7 @@ import collections
 import dataclasses
 import hashlib
 import hmac
+import tempfile
 from collections.abc import Callable, Coroutine
 from typing import Annotated, Any, Literal
 
@@ -17,6 +18,7 @@ from starlette.responses import Response
 from starlette.routing import Route
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from hitless.linux.files import Buffer, map_file
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.runtime.environment import NotFoundError, RefusedError
 from hitless.orchestrator.runtime.observed import Observed
@@ -30,7 +32,7 @@ from hitless.server.config import User
 from hitless.server.leadership.leader import Leadership, Term
 
 MAX_BODY_BYTES = 1 << 20
-UPLOAD_TIMEOUT_S = 600.0
+UPLOAD_IDLE_TIMEOUT_S = 60.0
 REQUESTS_PER_S = 200.0  # For one user on one server.
 MAX_CONCURRENT_REQUESTS = 200  # Likewise. An event stream counts for as long as it is open.
 PathName = Annotated[str, msgspec.Meta(pattern=r"\A[!-~]{1,255}\Z")]
@@ -219,10 +221,22 @@ async def _receive_body(request: Request, max_bytes: int) -> bytes:
     return bytes(content)
 
 
+async def _receive_bundle(request: Request) -> Buffer:
+    """Spool the body to a temporary file, for as long as it keeps arriving."""
+    declared_bytes = int(request.headers.get("content-length", 0))
+    with tempfile.TemporaryFile() as file:
+        extend_request_timeout(request.scope, UPLOAD_IDLE_TIMEOUT_S)
+        async for chunk in request.stream():
+            if max(declared_bytes, file.tell() + len(chunk)) > MAX_BUNDLE_BYTES:
+                raise RequestError("invalid_request", f"the body exceeds {MAX_BUNDLE_BYTES} bytes")
+            await asyncio.to_thread(file.write, chunk)
+            extend_request_timeout(request.scope, UPLOAD_IDLE_TIMEOUT_S)
+        return map_file(file)
+
+
 async def _read_body(request: Request, body_type: Any) -> Any:
     if body_type is bytes:
-        extend_request_timeout(request.scope, UPLOAD_TIMEOUT_S)
-        return await _receive_body(request, MAX_BUNDLE_BYTES)
+        return await _receive_bundle(request)
     content = await _receive_body(request, MAX_BODY_BYTES)
     try:
         document = msgspec.json.Decoder(float_hook=_parse_number).decode(content or b"{}")

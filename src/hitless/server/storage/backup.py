@@ -27,6 +27,7 @@ from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalError, JournalState
 from hitless.server.leadership.election import LEASE_S
 from hitless.server.storage import driver_documents
+from hitless.server.storage.bundle_chunks import BundleRow, join_rows, split_rows
 from hitless.server.storage.driver_documents import RESTORED_EPOCH, DocumentRow
 from hitless.server.storage.store import JournalStore, Lease, check_format_version, decode_entry
 
@@ -35,7 +36,6 @@ _CONTENT_OFFSET = len(MAGIC) + 32
 _TRANSFER_TIMEOUT_S = 600.0
 _POLL_INTERVAL_S = 0.25
 EntryRow = tuple[int, int, str]  # Sequence, format version and JSON, as they are stored.
-BundleRow = tuple[str, str, bytes]  # Release, digest and content.
 _TAKE_LEASE_SQL = """
 UPDATE leader_lease SET epoch = greatest(epoch, $3) + 1, name = ''
 WHERE epoch = $1 AND renewal_count = $2 RETURNING epoch"""
@@ -144,9 +144,10 @@ async def fetch_backup(database: Database) -> Backup:
                 "SELECT release, digest, content FROM uploaded_bundles ORDER BY release",
             )
         ]
+        entries = [(sequence, version, entry) for sequence, version, entry in tables[0]]
+        bundles, uploads = [await join_rows(connection, rows) for rows in tables[1:]]
         epoch = await connection.fetchval("SELECT epoch FROM leader_lease")
         documents = await driver_documents.fetch_documents(connection)
-    entries, bundles, uploads = ([(a, b, c) for a, b, c in rows] for rows in tables)
     return Backup(time.time(), epoch, entries, bundles, uploads, documents)
 
 
@@ -179,9 +180,11 @@ async def restore_backup(
         await connection.execute("DELETE FROM journal")
         await connection.copy_records_to_table("journal", records=backup.entries)
         save_orders = itertools.count(-len(backup.bundles))
-        rows = [(*row, next(save_orders)) for row in backup.bundles]
+        rows = [(*row, next(save_orders)) for row in await split_rows(connection, backup.bundles)]
         # The uploads go first, so that only the database's own bundles supersede one.
-        await connection.executemany(_RESTORE_UPLOAD_SQL, backup.uploads)
+        await connection.executemany(
+            _RESTORE_UPLOAD_SQL, await split_rows(connection, backup.uploads)
+        )
         await connection.executemany(_RESTORE_BUNDLE_SQL, rows)
         for table, _, document in documents:
             await driver_documents.restore_document(connection, table, document)

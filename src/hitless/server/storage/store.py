@@ -48,6 +48,9 @@ CREATE TABLE IF NOT EXISTS bundles (
     content bytea NOT NULL,
     save_order bigserial
 );
+CREATE TABLE IF NOT EXISTS bundle_chunks (
+    digest text, number integer, content bytea NOT NULL, PRIMARY KEY (digest, number)
+);
 CREATE TABLE IF NOT EXISTS api_samples (number bigint PRIMARY KEY, sample text NOT NULL);
 -- A restore writes the row in another transaction, so its xmin then differs from transaction_id.
 CREATE TABLE IF NOT EXISTS restore_marker (
