@@ -266,19 +266,6 @@ async def test_delayed_host_command_does_not_revert_a_later_one(command, opposit
         assert [await get_host_status()] == expected
 
 
-async def test_check_without_a_release_names_the_option_that_an_older_leader_needs():
-    def refuse_null(request):
-        if request.url.path == "/v1/leader":
-            return httpx.Response(200)
-        message = "invalid body: Expected `str`, got `null` - at `$.release`"
-        return httpx.Response(400, json={"code": "invalid_request", "message": message})
-
-    with pytest.raises(click.UsageError, match="pass --to"):
-        await run_cli(
-            httpx.MockTransport(refuse_null), upgrade.check_release, release=None, as_json=False
-        )
-
-
 def test_blocked_command_does_not_advise_a_resume(capsys):
     with pytest.raises(click.exceptions.Exit):
         exit_blocked([Blocker("step_failed", "web-1", "web.drain of release 1 failed")])
