@@ -2,11 +2,13 @@
 
     python -m benchmarks.scale upgrade ledger loss [--hosts 400] [--requests-per-s 500]
 
-upgrade  a handoff upgrade from release 1 to 2, from `apply` until it is finalized
+upgrade  a handoff upgrade to the next of --releases, from `apply` until it is finalized
 loss     the power loss of a control node that does not have the database primary
 failover the power loss of the one that has it
 ledger   migrations through the driver, each source host's guests in one reservation, two at a time
 burst    the same, eight at a time
+stall    all conductors' processes are stopped for 10 s; then the time until no host is unreachable
+snapshot a transaction holds a snapshot for a minute; then the size and speed of the member status
 
 With --machines, run it on each machine. The first has the hollow hosts and the load, and
 says which machine to power off.
@@ -20,6 +22,7 @@ import json
 import os
 import random
 import re
+import signal
 import tempfile
 import time
 import tomllib
@@ -34,6 +37,7 @@ from hitless.orchestrator.driver import Move
 from hitless.orchestrator.model import records
 from hitless.rpc.tls import ORCHESTRATOR_ROLE
 from hitless.server.api.messages import ApplyRequest
+from hitless_cloud.compat.release_names import NAMES_SQL
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.driver import BuiltinDriver
 from hitless_cloud.services.limits import MAX_CLAIM_COUNT_PER_HOST
@@ -55,11 +59,17 @@ SELECT coalesce(wait_event, 'CPU') || ' ' || left(regexp_replace(query, '\s+', '
 FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()"""
 DASHBOARD_INTERVAL_S = 2
 LOSS_DURATION_S = 25
+STALL_DURATION_S = 10
+SNAPSHOT_DURATION_S = 60
+HEARTBEAT_BYTES_SQL = """
+SELECT sum(pg_total_relation_size(oid)) FROM pg_class
+WHERE relname IN ('heartbeats', 'heartbeat_sessions', 'session_members')"""
 LEDGER_DURATION_S = 20
 LEDGER_SOURCE_COUNT = 400
 
 
-def load_scaled_scenario(host_count, requests_per_s):
+def load_scaled_scenario(host_count, requests_per_s, releases=("1", "2")):
+    """A release's name starts with its format version, as in 5.0.1."""
     document = tomllib.loads(SCENARIO_PATH.read_text())
     fleet, guests = document["fleet"], document["guests"]
     ratio = host_count / fleet["host_count"]
@@ -73,6 +83,11 @@ def load_scaled_scenario(host_count, requests_per_s):
         for table in tables:
             table[key] = round(table[key] * ratio)
     document["api"]["requests_per_s"] = requests_per_s or document["api"]["requests_per_s"]
+    versions = {name: int(name.partition(".")[0]) for name in releases if "." in name}
+    document["upgrade"] |= {
+        "releases": [name if name in versions else int(name) for name in releases],
+        "format_versions": versions,
+    }
     return convert_scenario(document)
 
 
@@ -130,7 +145,10 @@ async def measure_phase(lab, database, operation):
 
 
 async def run_upgrade(lab, database):
-    request = ApplyRequest("2", lab.scenario.upgrade.create_policy(finalize=True))
+    releases = list(map(str, lab.scenario.upgrade.releases))
+    [(*_, contracted)] = await database.fetch(NAMES_SQL)
+    target = releases[releases.index(contracted) + 1]
+    request = ApplyRequest(target, lab.scenario.upgrade.create_policy(finalize=True))
     async with create_operator_client(lab) as client:
         plan_durations_s = []
         for _ in range(2):
@@ -160,6 +178,7 @@ async def run_upgrade(lab, database):
         duration_s = time.monotonic() - started_at
         history = await client.get_history()
     return {
+        "release": target,
         "state": status.state,
         "duration_s": round(duration_s, 1),
         "completed_host_count": status.completed_host_count,
@@ -195,6 +214,43 @@ async def power_off_control_node(lab, database, has_primary=False):
 
 async def power_off_primary(lab, database):
     return await power_off_control_node(lab, database, has_primary=True)
+
+
+async def stall_conductors(lab, database):
+    paths = [path for name, path in read_cpu_times_s(lab) if name == "conductor"]
+    descriptors = [os.open(path, os.O_DIRECTORY) for path in paths]  # Each is also a pidfd.
+    try:
+        for descriptor in descriptors:
+            signal.pidfd_send_signal(descriptor, signal.SIGSTOP)
+        await asyncio.sleep(STALL_DURATION_S)
+    finally:
+        for descriptor in descriptors:
+            signal.pidfd_send_signal(descriptor, signal.SIGCONT)
+            os.close(descriptor)
+    resumed_at = failed_at = time.monotonic()
+    while (now := time.monotonic()) < min(failed_at + LOSS_DURATION_S, resumed_at + 120):
+        unreachable_count = 1
+        with contextlib.suppress(ConnectionError):
+            unreachable_count = await database.fetch_value(UNREACHABLE_SQL)
+        failed_at = now if unreachable_count else failed_at
+        await asyncio.sleep(0.5)
+    return {"process_count": len(paths), "recovery_s": round(failed_at - resumed_at, 1)}
+
+
+async def hold_snapshot(lab, database):
+    async def measure_member_status():
+        started_at = time.monotonic()
+        await database.fetch_value(UNREACHABLE_SQL)
+        duration_ms = round((time.monotonic() - started_at) * 1000)
+        return round(float(await database.fetch_value(HEARTBEAT_BYTES_SQL)) / 2**20, 1), duration_ms
+
+    before = await measure_member_status()
+    async with database.transaction(SNAPSHOT_DURATION_S + 30) as connection:
+        await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        for _ in range(SNAPSHOT_DURATION_S * 2):  # Below the timeout of an idle transaction.
+            await connection.execute("SELECT pg_sleep(0.5)")
+        after = await measure_member_status()
+    return {"heartbeat_mib": [before[0], after[0]], "member_query_ms": [before[1], after[1]]}
 
 
 def plan_moves(hosts):
@@ -305,6 +361,8 @@ if __name__ == "__main__":
         "failover": power_off_primary,
         "ledger": run_migrations,
         "burst": run_many_migrations,
+        "stall": stall_conductors,
+        "snapshot": hold_snapshot,
     }
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
@@ -312,11 +370,13 @@ if __name__ == "__main__":
     parser.add_argument("operations", nargs="+", choices=operations)
     parser.add_argument("--hosts", type=int, default=4000, help="a multiple of 20, from 80")
     parser.add_argument("--requests-per-s", type=int, help="default: in proportion to the hosts")
+    parser.add_argument("--releases", default="5,5.0.1", help="default: %(default)s")
     parser.add_argument("--machines", default="", help="as for `hitless lab up`")
     parser.add_argument("--machine", type=int, default=0)
     parser.add_argument("--credentials", type=lambda path: load_credentials(Path(path)))
     arguments = parser.parse_args()
-    scaled = load_scaled_scenario(arguments.hosts, arguments.requests_per_s)
+    releases = arguments.releases.split(",")
+    scaled = load_scaled_scenario(arguments.hosts, arguments.requests_per_s, releases)
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         launch_options = LaunchOptions(
             Path(name),

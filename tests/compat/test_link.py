@@ -8,7 +8,7 @@ import pytest
 from hitless.node.certificates import issuance as certificates
 from hitless.rpc.peer import RemoteError, connect_tls, serve
 from hitless.rpc.tls import create_context
-from hitless_cloud.compat import link as link_module
+from hitless_cloud.compat import connection
 from hitless_cloud.compat.link import ConductorLink
 from hitless_cloud.compat.membership import Heartbeat, HeartbeatReply, VersionState
 from tests.compat.test_registry import CODEC, build_registration
@@ -79,12 +79,12 @@ async def test_member_reconnects_once_in_each_database_outage(tmp_path):
 
 
 async def test_timeout_keeps_a_connection_that_answers_before_a_new_one(tmp_path, monkeypatch):
-    monkeypatch.setattr(link_module, "_MEMBERSHIP_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(connection, "MEMBERSHIP_TIMEOUT_S", 0.2)
     heartbeat_peers, attempt_started = [], asyncio.Event()
 
     async def connect_once(*arguments):
         peer = await connect_tls(*arguments)
-        monkeypatch.setattr(link_module, "connect_tls", wait_in_handshake_queue)
+        monkeypatch.setattr(connection, "connect_tls", wait_in_handshake_queue)
         return peer
 
     async def wait_in_handshake_queue(*_arguments):
@@ -97,7 +97,7 @@ async def test_timeout_keeps_a_connection_that_answers_before_a_new_one(tmp_path
         await asyncio.sleep(0.01)
         return REPLY
 
-    monkeypatch.setattr(link_module, "connect_tls", connect_once)
+    monkeypatch.setattr(connection, "connect_tls", connect_once)
     async with run_link(tmp_path, answer_heartbeat) as link:
         await wait_until(link.state_known.is_set)
         assert len(set(heartbeat_peers)) == 1
@@ -105,7 +105,7 @@ async def test_timeout_keeps_a_connection_that_answers_before_a_new_one(tmp_path
 
 
 async def test_timeout_replaces_a_connection_that_stays_silent(tmp_path, monkeypatch):
-    monkeypatch.setattr(link_module, "_MEMBERSHIP_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(connection, "MEMBERSHIP_TIMEOUT_S", 0.2)
     heartbeat_peers = []
 
     async def answer_heartbeat(peer, _frame):

@@ -1,6 +1,7 @@
 """What keeps the control plane's cost independent of the number of hosts."""
 
 import asyncio
+import functools
 import types
 
 import pytest
@@ -239,26 +240,39 @@ async def test_extension_outlasts_the_queue_by_the_retry_duration(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("peer_count", "queue_delay_s", "expected_s"),
-    [(1600, 0.1, 1), (6000, 0, 1.5), (16_000, 0, 1.75), (1600, 0.3, 1.75)],
+    ("peer_count", "queue_delay_s", "stall_s", "expected_s"),
+    [(1600, 0.1, 0, 1), (6000, 0, 0, 1.5), (16_000, 0, 0, 3), (1600, 0.3, 0, 3), (1600, 0, 0.4, 3)],
 )
-def test_heartbeat_interval_grows_with_the_load(peer_count, queue_delay_s, expected_s):
-    listener = types.SimpleNamespace(
-        peers=range(peer_count), get_queue_delay_s=lambda: queue_delay_s
-    )
-    assert heartbeat_pacing.compute_heartbeat_interval_s(listener) == expected_s
+async def test_heartbeat_interval_grows_with_the_load(
+    monkeypatch, peer_count, queue_delay_s, stall_s, expected_s
+):
+    now_s, sampled = 100, asyncio.Event()
+
+    def get_queue_delay_s():
+        sampled.set()
+        return queue_delay_s
+
+    listener = types.SimpleNamespace(peers=range(peer_count), get_queue_delay_s=get_queue_delay_s)
+    monkeypatch.setattr(heartbeat_pacing, "time", types.SimpleNamespace(monotonic=lambda: now_s))
+    pacer = heartbeat_pacing.HeartbeatPacer(listener)
+    task = asyncio.create_task(pacer.follow_load())
+    await asyncio.sleep(0)
+    now_s += stall_s
+    await sampled.wait()
+    task.cancel()
+    assert pacer.interval_s == expected_s
 
 
 async def test_busy_conductor_delays_only_the_heartbeats_of_hosts(cloud, monkeypatch):
-    intervals_s, record_heartbeat = {}, Registry.record_heartbeat
+    intervals_s, schedule_reply = {}, Registry.schedule_reply
 
-    def record_interval(registry, heartbeat, on_reply_due, interval_s):
-        intervals_s[heartbeat.incarnation.partition(":")[0]] = interval_s
-        record_heartbeat(registry, heartbeat, on_reply_due, interval_s)
+    def record_interval(registry, known_epoch, on_reply_due, interval_s):
+        if isinstance(on_reply_due, functools.partial):
+            intervals_s[on_reply_due.args[0].identity.name] = interval_s
+        schedule_reply(registry, known_epoch, on_reply_due, interval_s)
 
     monkeypatch.setattr(heartbeat_pacing, "MAX_HEARTBEATS_PER_S", 0.1)
-    monkeypatch.setattr(Registry, "record_heartbeat", record_interval)
+    monkeypatch.setattr(Registry, "schedule_reply", record_interval)
     await cloud.add_node("host")
     await cloud.add_node("network", "network")
-    await wait_until(lambda: {"host", "network"} <= intervals_s.keys())
-    assert (intervals_s["host"], intervals_s["network"]) == (1.75, 1)
+    await wait_until(lambda: intervals_s == {"host": 1.75, "network": 1})

@@ -19,6 +19,7 @@ from hitless.protocol import bundle, guest, node_api, node_messages, supervision
 from hitless.protocol.manifest import Manifest
 from hitless.rpc.peer import Frame
 from hitless_cloud.compat import membership
+from hitless_cloud.compat.codec import ABSENT
 from hitless_cloud.releases.build import list_release_numbers
 from hitless_cloud.services import checks, messages
 from hitless_cloud.services.config import NetworkConfig
@@ -135,6 +136,8 @@ def compute_release_fingerprints(version):
     for module, types in (("messages", MESSAGE_TYPES), ("handoff", hypervisor_state.HANDOFF_TYPES)):
         formats = import_release(version, module).FORMATS
         for item in types:
+            if formats.get(item) is ABSENT:
+                continue
             wire_type = formats[item].wire_type if item in formats else item
             fingerprints[item.__name__] = hash_type(wire_type)
     [state_format] = import_release(version, "attachments").FORMATS.values()

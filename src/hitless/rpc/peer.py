@@ -121,6 +121,10 @@ class Peer(asyncio.Protocol):
             raise RemoteError(*msgspec.msgpack.decode(reply.body, type=tuple[str, str]))
         return reply.body
 
+    def send_request(self, method: str, body: bytes) -> None:
+        """Send a request of version 0 ahead of any later call, and ignore its reply."""
+        self._send(Frame(FrameKind.REQUEST, next(self._call_ids), method, 0, body))
+
     def send_reply(self, request: Frame, result: bytes | RemoteError) -> None:
         if isinstance(result, RemoteError):
             self._send_error(request, result.code, str(result))

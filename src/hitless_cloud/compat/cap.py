@@ -82,6 +82,7 @@ async def remove_members(connection: Connection, node: str, component: str | Non
         node,
         component,
     )
+    await connection.execute(f"NOTIFY {VERSION_CHANNEL}")  # Conductors then check their members.
     return len(rows)
 
 

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections.abc import Callable, Mapping
-from typing import Any, ClassVar, Generic, TypeVar, cast
+from typing import Any, ClassVar, Generic, NoReturn, TypeVar, cast
 
 import msgspec
 
@@ -33,6 +33,14 @@ class Format(Generic[NeutralT, WireT]):
 Formats = Mapping[type[Any], Format[Any, Any]]
 
 
+def _refuse_value(value: object) -> NoReturn:
+    raise UnreadableFormatError(f"this version has no {type(value).__name__}")
+
+
+# The format of a type in the versions that precede it.
+ABSENT: Format[Any, Any] = Format(msgspec.Raw, _refuse_value, _refuse_value)
+
+
 class Codec:
     """Encodes in the versions that a release knows: its own and its predecessor's.
 
@@ -43,6 +51,11 @@ class Codec:
         self.formats_by_version = formats_by_version
         self.newest_version = max(formats_by_version)
         self.oldest_version = min(formats_by_version)
+
+    def has_type(self, neutral_type: type[Any], version: int) -> bool:
+        """Return whether this release can encode `neutral_type` in `version`."""
+        formats = self.formats_by_version.get(version)
+        return formats is not None and formats.get(neutral_type) != ABSENT
 
     def encode(self, value: object, version: int) -> bytes:
         wire_format = self._get_formats(version).get(type(value))

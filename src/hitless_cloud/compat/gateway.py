@@ -2,17 +2,25 @@
 
 import functools
 import weakref
+from collections.abc import Callable
 
 import msgspec
 
 from hitless.database.client import Database
 from hitless.rpc.peer import Frame, Handler, Peer, RemoteError
+from hitless_cloud.compat.heartbeat_session import HeartbeatSession
 from hitless_cloud.compat.membership import (
     HEARTBEAT_INTERVAL_S,
+    MEMBER_TIMEOUT_RATIO,
+    MEMBER_TIMEOUT_S,
     Heartbeat,
+    HeartbeatReply,
+    HostHeartbeat,
+    HostHeartbeatReply,
     Registration,
     RegistrationRefusedError,
     Retirement,
+    VersionState,
 )
 from hitless_cloud.compat.registry import Registry, RegistryIsolatedError
 
@@ -20,7 +28,10 @@ from hitless_cloud.compat.registry import Registry, RegistryIsolatedError
 READ_ONLY_PREFIX = "Watch"
 # How long a request may wait for the database. Its member waits 2.5 s or 30 s for the reply.
 MEMBERSHIP_QUEUE_TIMEOUT_S, REQUEST_QUEUE_TIMEOUT_S = 1.5, 10.0
+MAX_SINGLE_INTERVAL_S = 1.75  # For a `Heartbeat`, whose sender times out after a fixed 2.5 s.
+_MAX_PENDING_HEARTBEAT_COUNT = 4  # Of one connection, whose sender abandons one at a timeout.
 _heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
+_host_heartbeat_decoder = msgspec.msgpack.Decoder(HostHeartbeat)
 
 
 def _is_owner(node: str, incarnation: str) -> bool:
@@ -33,22 +44,32 @@ def _check_owner(node: str, incarnation: str) -> None:
 
 
 class MembershipGateway:
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, session: HeartbeatSession | None = None) -> None:
         self._database = database
-        self._registry = Registry(database)
+        self._registry = Registry(database, session)
         self._incarnations: weakref.WeakKeyDictionary[Peer, str] = weakref.WeakKeyDictionary()
         self._waiting_peers: set[Peer] = set()
+        self._pending_counts = weakref.WeakKeyDictionary[Peer, int]()  # Of HostHeartbeats.
 
     async def close(self) -> None:
         await self._registry.close()
+
+    def is_identified(self, peer: Peer) -> bool:
+        return peer in self._incarnations
 
     def accept_heartbeat(
         self, peer: Peer, frame: Frame, host_interval_s: float = HEARTBEAT_INTERVAL_S
     ) -> bool:
         """An inline handler, since heartbeats are most of a conductor's work.
 
-        It leaves an invalid heartbeat, and a peer's second concurrent one, to `wrap`.
+        It leaves an invalid `Heartbeat`, and a peer's second concurrent one, to `wrap`.
         """
+        if frame.method == HostHeartbeat.__name__:
+            try:
+                self._accept_host_heartbeat(peer, frame, host_interval_s)
+            except RemoteError as error:
+                peer.send_reply(frame, error)
+            return True
         if frame.method != "heartbeat" or frame.version or peer in self._waiting_peers:
             return False
         try:
@@ -58,16 +79,59 @@ class MembershipGateway:
         if peer.identity is None or not _is_owner(peer.identity.name, heartbeat.incarnation):
             return False
         self._waiting_peers.add(peer)
-        send_reply = functools.partial(self._answer_heartbeat, peer, frame, heartbeat.incarnation)
         # A network node infers its isolation from the age of the last reply.
-        interval_s = host_interval_s if peer.identity.role == "host" else HEARTBEAT_INTERVAL_S
-        self._registry.record_heartbeat(heartbeat, send_reply, interval_s)
+        is_host = peer.identity.role == "host"
+        interval_s = (
+            min(host_interval_s, MAX_SINGLE_INTERVAL_S) if is_host else HEARTBEAT_INTERVAL_S
+        )
+        self._registry.record_heartbeat(
+            heartbeat, interval_s * MEMBER_TIMEOUT_RATIO if is_host else None
+        )
+        send_reply = functools.partial(self._answer_heartbeat, peer, frame, heartbeat.incarnation)
+        self._registry.schedule_reply(heartbeat.known_epoch, send_reply, interval_s)
         return True
 
     def _answer_heartbeat(self, peer: Peer, frame: Frame, incarnation: str) -> None:
         self._waiting_peers.remove(peer)
+        self._send_reply(
+            peer,
+            frame,
+            lambda state: HeartbeatReply(state, self._registry.take_status(incarnation)),
+        )
+
+    def _accept_host_heartbeat(self, peer: Peer, frame: Frame, next_interval_s: float) -> None:
         try:
-            peer.send_reply(frame, msgspec.msgpack.encode(self._registry.build_reply(incarnation)))
+            request = _host_heartbeat_decoder.decode(frame.body)
+        except (ValueError, RecursionError) as error:
+            raise RemoteError("unreadable", f"invalid HostHeartbeat: {error}") from None
+        node, role = peer.identity or ("", "")
+        if role != "host":
+            raise RemoteError("refused", f"HostHeartbeat needs the role host, not {peer.identity}")
+        for heartbeat in request.heartbeats:
+            _check_owner(node, heartbeat.incarnation)
+        if self._pending_counts.get(peer, 0) >= _MAX_PENDING_HEARTBEAT_COUNT:
+            raise RemoteError("overloaded", "this connection has too many unanswered heartbeats")
+        self._pending_counts[peer] = self._pending_counts.get(peer, 0) + 1
+        timeout_s = max(request.interval_s, next_interval_s) * MEMBER_TIMEOUT_RATIO
+        for heartbeat in request.heartbeats:
+            self._registry.record_heartbeat(heartbeat, timeout_s)
+
+        def build_reply(state: VersionState) -> HostHeartbeatReply:
+            statuses = (self._registry.take_status(item.incarnation) for item in request.heartbeats)
+            return HostHeartbeatReply(state, tuple(statuses), next_interval_s)
+
+        def send_reply() -> None:
+            self._pending_counts[peer] -= 1
+            self._send_reply(peer, frame, build_reply)
+
+        interval_s = min(request.interval_s, next_interval_s)
+        self._registry.schedule_reply(request.heartbeats[0].known_epoch, send_reply, interval_s)
+
+    def _send_reply(
+        self, peer: Peer, frame: Frame, build_reply: Callable[[VersionState], object]
+    ) -> None:
+        try:
+            peer.send_reply(frame, msgspec.msgpack.encode(build_reply(self._registry.get_state())))
         except RegistryIsolatedError as error:
             peer.send_reply(frame, RemoteError("isolated", str(error)))
 
@@ -104,8 +168,9 @@ class MembershipGateway:
             case "heartbeat":
                 heartbeat = msgspec.msgpack.decode(frame.body, type=Heartbeat)
                 _check_owner(node, heartbeat.incarnation)
-                return await self._registry.send_heartbeat(heartbeat)
-            case "identify":
+                timeout_s = MEMBER_TIMEOUT_S if role == "host" else None
+                return await self._registry.send_heartbeat(heartbeat, timeout_s)
+            case "identify":  # A relay repeats it, so no await may precede this or its use above.
                 incarnation = msgspec.msgpack.decode(frame.body, type=str)
                 _check_owner(node, incarnation)
                 self._incarnations[peer] = incarnation

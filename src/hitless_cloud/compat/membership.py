@@ -1,11 +1,22 @@
-"""The membership messages, which are the same in every release (frame version 0)."""
+"""The membership messages, which are the same in every release (frame version 0).
+
+`HostHeartbeat` is the exception: like any other request, it waits for the cap.
+"""
 
 from contextlib import AbstractContextManager
-from typing import Literal, Protocol
+from typing import Annotated, Literal, Protocol
+
+from msgspec import Meta
 
 from hitless.protocol.configuration import Strict
+from hitless_cloud.compat.codec import Request
 
 HEARTBEAT_INTERVAL_S = 1.0
+MAX_HEARTBEAT_INTERVAL_S = 3.0  # Of a `HostHeartbeat`.
+# In heartbeat intervals: until a member suspects its conductor, and until it is unreachable.
+HEARTBEAT_TIMEOUT_RATIO, MEMBER_TIMEOUT_RATIO = 2.5, 5.0
+MEMBER_TIMEOUT_S = MEMBER_TIMEOUT_RATIO * HEARTBEAT_INTERVAL_S
+MemberStatus = Literal["registered", "unregistered", "fenced"]
 
 
 class VersionState(Strict, frozen=True):
@@ -52,7 +63,24 @@ class Heartbeat(Strict, frozen=True):
 
 class HeartbeatReply(Strict, frozen=True):
     state: VersionState
-    status: Literal["registered", "unregistered", "fenced"]
+    status: MemberStatus
+
+
+class HostHeartbeatReply(Strict, frozen=True):
+    state: VersionState
+    statuses: tuple[MemberStatus, ...]  # One for each heartbeat.
+    next_interval_s: Annotated[float, Meta(ge=HEARTBEAT_INTERVAL_S, le=MAX_HEARTBEAT_INTERVAL_S)]
+
+
+class HostHeartbeat(Request[HostHeartbeatReply], frozen=True):
+    """The heartbeats of a host's members. Answered like the first of them, within `interval_s`.
+
+    The conductor sets the interval of the next one, and the timeouts of both ends follow it.
+    """
+
+    reply_type = HostHeartbeatReply
+    heartbeats: Annotated[tuple[Heartbeat, ...], Meta(min_length=1, max_length=64)]
+    interval_s: Annotated[float, Meta(ge=HEARTBEAT_INTERVAL_S, le=MAX_HEARTBEAT_INTERVAL_S)]
 
 
 class Retirement(Strict, frozen=True):

@@ -15,10 +15,12 @@ import msgspec
 
 from hitless.database.client import BARRIER_CALL, Connection, Database
 from hitless.rpc.tasks import TaskSet, wait_for_event
+from hitless_cloud.compat.heartbeat_session import HeartbeatSession
 from hitless_cloud.compat.membership import (
     HEARTBEAT_INTERVAL_S,
     Heartbeat,
     HeartbeatReply,
+    MemberStatus,
     Registration,
     RegistrationRefusedError,
     Retirement,
@@ -45,6 +47,7 @@ WITH recorded AS (
 ) SELECT {BARRIER_CALL}"""
 _RETIRE_SQL = f"SELECT retire_member($1, $2), {BARRIER_CALL}"
 # SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
+# $3 are the members whose own row in `heartbeats` keeps them reachable.
 _FLUSH_SQL = """
 WITH received AS (SELECT * FROM unnest($1::text[], $2::bigint[]) AS received(incarnation, epoch)),
 acknowledged AS (
@@ -54,17 +57,19 @@ acknowledged AS (
         WHERE acknowledged_epoch < epoch FOR NO KEY UPDATE OF members SKIP LOCKED)
 ), refreshed AS (
     UPDATE heartbeats SET received_at = now() WHERE incarnation IN (
-        SELECT incarnation FROM heartbeats WHERE incarnation = ANY($1) FOR UPDATE SKIP LOCKED)
+        SELECT incarnation FROM heartbeats WHERE incarnation = ANY($3) FOR UPDATE SKIP LOCKED)
 ), restored AS (
     INSERT INTO heartbeats SELECT incarnation, now() FROM members
-    WHERE incarnation = ANY($1)
+    WHERE incarnation = ANY($3)
     AND NOT EXISTS (SELECT FROM heartbeats WHERE heartbeats.incarnation = members.incarnation)
     ORDER BY incarnation ON CONFLICT DO NOTHING
 )
 SELECT epoch, cap, floor, contracted,
     ARRAY(SELECT incarnation FROM received WHERE NOT EXISTS (
         SELECT FROM members WHERE members.incarnation = received.incarnation)),
-    ARRAY(SELECT incarnation FROM fenced_incarnations WHERE incarnation = ANY($1))
+    ARRAY(SELECT incarnation FROM fenced_incarnations WHERE incarnation = ANY($1)),
+    ARRAY(SELECT incarnation FROM members JOIN received USING (incarnation)
+          WHERE acknowledged_epoch < received.epoch)
 FROM version_state
 """
 
@@ -97,22 +102,27 @@ async def _run_registration(
 class Registry:
     """Serves members, and writes their heartbeats to the database in batches."""
 
-    def __init__(self, database: Database) -> None:
+    def __init__(self, database: Database, session: HeartbeatSession | None = None) -> None:
         self._database = database
+        self._session = session
         self._state: VersionState | None = None
         self._refreshed_at = time.monotonic()
         self._reply_slots: dict[int, list[Callable[[], None]]] = {}
-        self._received: dict[str, int] = {}
+        self._received: dict[str, int] = {}  # The acknowledged epochs of the members to check.
+        self._unrefreshed: set[str] = set()  # Those of them whose row in `heartbeats` is due.
         self._unregistered: set[str] = set()
         self._fenced: set[str] = set()
         self._flush_requested = asyncio.Event()
         self._acknowledged_epochs: dict[str, int] = {}
         self._tasks = TaskSet()
         self._tasks.spawn(self._flush_heartbeats())
-        database.listen(VERSION_CHANNEL, lambda _: self._flush_requested.set())
+        database.listen(VERSION_CHANNEL, self._handle_notification)
 
     async def close(self) -> None:
         await self._tasks.cancel()
+        if self._session is not None:
+            with contextlib.suppress(ConnectionError):
+                await self._session.close()
 
     async def register(self, registration: Registration) -> VersionState:
         try:
@@ -131,40 +141,62 @@ class Registry:
 
     async def is_registered(self, node: str, incarnation: str) -> bool:
         sql = "SELECT FROM members WHERE node = $1 AND incarnation = $2"
-        return bool(await self._database.fetch(sql, node, incarnation))
+        is_registered = bool(await self._database.fetch(sql, node, incarnation))
+        if not is_registered and self._session is not None:
+            self._session.request_check(incarnation)
+        return is_registered
 
     def is_fenced(self, incarnation: str) -> bool:
         return incarnation in self._fenced
 
-    async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+    async def send_heartbeat(
+        self, heartbeat: Heartbeat, session_timeout_s: float | None = None
+    ) -> HeartbeatReply:
         reply_due = asyncio.Event()
-        self.record_heartbeat(heartbeat, reply_due.set, HEARTBEAT_INTERVAL_S)
+        self.record_heartbeat(heartbeat, session_timeout_s)
+        self.schedule_reply(heartbeat.known_epoch, reply_due.set, HEARTBEAT_INTERVAL_S)
         await reply_due.wait()
-        return self.build_reply(heartbeat.incarnation)
+        return HeartbeatReply(self.get_state(), self.take_status(heartbeat.incarnation))
 
-    def record_heartbeat(
-        self, heartbeat: Heartbeat, on_reply_due: Callable[[], None], interval_s: float
-    ) -> None:
-        """Call `on_reply_due` within `interval_s`, or once the version state is newer."""
+    def record_heartbeat(self, heartbeat: Heartbeat, session_timeout_s: float | None) -> None:
+        """With `session_timeout_s`, this process's session keeps the member reachable that long."""
         incarnation, epoch = heartbeat.incarnation, heartbeat.acknowledged_epoch
-        self._received[incarnation] = epoch
-        if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
-            self._acknowledged_epochs[incarnation] = epoch
-            self._flush_requested.set()
-        if self._state is None or self._state.epoch <= heartbeat.known_epoch or self._is_isolated():
+        session = None if session_timeout_s is None else self._session
+        if session is None or incarnation not in session:
+            self._unrefreshed.add(incarnation)
+        if session is None or session.record_heartbeat(heartbeat, session_timeout_s or 0):
+            self._received[incarnation] = epoch
+            if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
+                self._acknowledged_epochs[incarnation] = epoch
+                self._flush_requested.set()
+
+    def schedule_reply(
+        self, known_epoch: int, on_reply_due: Callable[[], None], interval_s: float
+    ) -> None:
+        """Call `on_reply_due` within `interval_s`, or once the epoch exceeds `known_epoch`."""
+        if self._state is None or self._state.epoch <= known_epoch or self._is_isolated():
             self._get_reply_slot(interval_s).append(on_reply_due)
         else:
             on_reply_due()
 
-    def build_reply(self, incarnation: str) -> HeartbeatReply:
+    def get_state(self) -> VersionState:
         if self._state is None or self._is_isolated():
             raise RegistryIsolatedError(f"no database access for {_MAX_STATE_AGE_S:g} s")
+        return self._state
+
+    def take_status(self, incarnation: str) -> MemberStatus:
+        """Return "unregistered" once for each check that has found it."""
         if incarnation in self._fenced:
-            return HeartbeatReply(self._state, "fenced")
+            return "fenced"
         if incarnation in self._unregistered:
             self._unregistered.discard(incarnation)
-            return HeartbeatReply(self._state, "unregistered")
-        return HeartbeatReply(self._state, "registered")
+            return "unregistered"
+        return "registered"
+
+    def _handle_notification(self, _payload: str) -> None:
+        self._flush_requested.set()
+        if self._session is not None:
+            self._session.request_check()
 
     def _is_isolated(self) -> bool:
         return time.monotonic() - self._refreshed_at > _MAX_STATE_AGE_S
@@ -186,19 +218,25 @@ class Registry:
         while True:
             self._flush_requested.clear()
             received, self._received = self._received, {}
+            unrefreshed, self._unrefreshed = self._unrefreshed, set()
             with contextlib.suppress(ConnectionError):
-                await self._flush(received)
+                await self._flush(received, unrefreshed)
+                if self._session is not None:
+                    await self._session.save()
             await asyncio.sleep(_MIN_FLUSH_INTERVAL_S)
             await wait_for_event(self._flush_requested, _FLUSH_INTERVAL_S)
 
-    async def _flush(self, received: dict[str, int]) -> None:
-        [(*fields, unregistered, fenced)] = await self._database.execute(
-            _FLUSH_SQL, list(received), list(received.values())
+    async def _flush(self, received: dict[str, int], unrefreshed: set[str]) -> None:
+        [(*fields, unregistered, fenced, unacknowledged)] = await self._database.execute(
+            _FLUSH_SQL, list(received), list(received.values()), list(unrefreshed)
         )
         self._refreshed_at = time.monotonic()
         self._unregistered.difference_update(received)
         self._unregistered.update(unregistered)
         self._fenced.update(fenced)
+        if self._session is not None:  # The next heartbeat shows that an acknowledgement is stored.
+            unsettled = {*unregistered, *unacknowledged}
+            self._session.mark_checked({key: received[key] for key in received.keys() - unsettled})
         if (state := VersionState(*fields)) != self._state:
             self._state = state
             for index in list(self._reply_slots):

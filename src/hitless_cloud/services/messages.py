@@ -10,6 +10,7 @@ from typing import Literal
 
 from hitless.protocol.configuration import Strict
 from hitless_cloud.compat.codec import Request
+from hitless_cloud.compat.membership import HostHeartbeat
 
 WATCH_TIMEOUT_S = 10.0
 BYTES_PER_GB = 10**9
@@ -209,4 +210,12 @@ class ReportRoutes(Request[Acknowledgement], frozen=True):
     applied_revision: int
 
 
-CONDUCTOR_REQUESTS = (WatchHost, ReportGuests, WatchPorts, ReportPorts, WatchRoutes, ReportRoutes)
+CONDUCTOR_REQUESTS = (
+    WatchHost,
+    ReportGuests,
+    WatchPorts,
+    ReportPorts,
+    WatchRoutes,
+    ReportRoutes,
+    HostHeartbeat,
+)

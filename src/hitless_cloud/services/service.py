@@ -18,6 +18,7 @@ from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.link import ConductorLink
 from hitless_cloud.compat.member import Member, retry_until_answered
 from hitless_cloud.compat.membership import Registration, VersionState
+from hitless_cloud.compat.relay import get_relay_path
 from hitless_cloud.services.checks import VERSION_QUERY
 from hitless_cloud.services.config import CloudConfig
 
@@ -79,13 +80,16 @@ class AgentBase(_ServiceBase):
 
     # How long `prepare` and a sole `register` wait for a conductor before they go on without one.
     conductor_wait_s = 2.0
+    is_relay = False  # Whether this component relays the other members of its host.
 
     def __init__(self, context: ServiceContext, codec: Codec) -> None:
         super().__init__(context, codec.newest_version)
         self.codec = codec
         addresses = {conductor.node: conductor.address for conductor in self.config.conductors}
         tls_context = create_context(self.config.tls, server_side=False)
-        self.link = ConductorLink(addresses, tls_context, self._registration, codec)
+        self.relay_path = get_relay_path(self.config.node, codec, context.runtime_directory)
+        client_path = None if self.is_relay else self.relay_path
+        self.link = ConductorLink(addresses, tls_context, self._registration, codec, client_path)
         self.membership = self.link
         self._may_have_stale_peer = False
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import importlib
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -44,8 +45,8 @@ WITH plan AS (
 ), new_volumes AS (
     INSERT INTO volumes SELECT id, tenant, '', volume_size_gb, $2, id, true FROM plan
 ), new_servers AS (
-    INSERT INTO servers (id, tenant, name, label, priority)
-    SELECT id, tenant, name, 'tier=0', '0' FROM plan
+    INSERT INTO servers (id, tenant, name, {{columns}})
+    SELECT id, tenant, name, {{values}} FROM plan
 )
 INSERT INTO guests (id, tenant, memory_mib, pool, migratable, handoff, user_data, group_id,
                     volume_id, address, floating_address, state, host, rules,
@@ -63,11 +64,8 @@ WHERE role = 'network' AND applied_route_revision < revision"""
 
 def build_base_scenario(scenario: Scenario) -> Scenario:
     """Return the real part of `scenario`: all other roles, and one host in a pool of its own."""
-    if scenario.upgrade.releases[0] != 1 or scenario.fleet.host_count > _MAX_HOST_COUNT:
-        raise LabError(
-            f"hollow hosts need releases[0]=1 and host_count <= {_MAX_HOST_COUNT}, not"
-            f" {scenario.upgrade.releases[0]} and {scenario.fleet.host_count}"
-        )
+    if (host_count := scenario.fleet.host_count) > _MAX_HOST_COUNT:
+        raise LabError(f"hollow hosts need host_count <= {_MAX_HOST_COUNT}, not {host_count}")
     if scenario.faults or scenario.fleet.reboot_required_ranges or scenario.upgrade.soak_s:
         raise LabError("hollow hosts support no faults, reboot_required_ranges or soak_s")
     counts = scenario.fleet.control_node_count, scenario.fleet.network_node_count
@@ -137,7 +135,7 @@ async def _start_shards(
         },
         load_credentials(Path(lab.directory, CREDENTIALS_FILE)).authority,
         Path(lab.release_key).read_bytes(),
-        Path(get_bundle_path(lab, 1)).read_bytes(),
+        Path(get_bundle_path(lab, lab.scenario.upgrade.releases[0])).read_bytes(),
     )
     processes, shard_count = [], min(count_cpus(), 1 + len(hosts) // 100)
     for index in range(shard_count):
@@ -169,12 +167,16 @@ async def _insert_guests(database: Database, lab: LabDescription, layout: Layout
     """Write the rows of running guests. Creating 90,000 through the API would take minutes."""
     storage = f"{lab.get_nodes('storage')[0].addresses['storage']}:{ports.FIRST_NBD_PORT}"
     rule = msgspec.json.encode(_RULE).decode()
+    version = lab.scenario.upgrade.get_format_version(lab.scenario.upgrade.releases[0])
+    row_format = importlib.import_module(f"hitless_cloud.releases.v{version}.rows").ROW_FORMAT
+    fields = row_format.get_assignments("'tier=0'", "0")
+    sql = _INSERT_GUESTS_SQL.format(columns=", ".join(fields), values=", ".join(fields.values()))
     guests = sorted(layout.guests, key=lambda guest: guest.host)
     for start in range(0, len(guests), _INSERT_BATCH_SIZE):
         plans = msgspec.json.encode(guests[start : start + _INSERT_BATCH_SIZE]).decode()
         async with database.transaction(_SETUP_TIMEOUT_S) as connection:
             await connection.execute("SET LOCAL lock_timeout = 0")
-            rows = await connection.fetch(_INSERT_GUESTS_SQL, plans, storage, rule)
+            rows = await connection.fetch(sql, plans, storage, rule)
             async with change_ledger(connection) as change:
                 change.routed_guest_ids.update(row["id"] for row in rows)
                 change.notified_hosts.update(row["host"] for row in rows)

@@ -1,6 +1,6 @@
 """Serves the node API for many hollow hosts: `python -m hitless_lab.hollow.host SHARD_FILE`.
 
-A hollow host switches in place between numbered releases. It stores nothing and cannot reboot.
+A hollow host switches in place between releases. It stores nothing and cannot reboot.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from hitless.node.certificates.issuance import Credential, issue_certificate, wr
 from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import open_bundle
+from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import NodeStatus, StepOutcome
 from hitless.protocol.node_messages import NodeRequest
 from hitless.protocol.readiness import ReadinessReport
@@ -27,12 +28,21 @@ from hitless.protocol.usage import NODE_AGENT
 from hitless.rpc.peer import Frame, Peer, RemoteError, serve, split_address
 from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import load_context
+from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.membership import NodeDescription, VersionState
+from hitless_cloud.compat.relay import get_relay_path
 from hitless_cloud.services.checks import VERSION_QUERY, answer_check
 from hitless_cloud.services.service import AgentBase
 from hitless_lab.hollow.members import HollowMember
 
 _open_bundle = functools.cache(open_bundle)
+_RELAY_COMPONENT = "compute_agent"
+
+
+def _import_codec(manifest: Manifest) -> Codec:
+    name = f"hitless_cloud.releases.v{manifest.get_cloud_format()}.messages"
+    codec: Codec = importlib.import_module(name).CODEC
+    return codec
 
 
 class Shard(msgspec.Struct, frozen=True):
@@ -57,6 +67,9 @@ class HollowHost:
         self._successors: dict[str, HollowMember] = {}
         self._steps: dict[str, asyncio.Future[StepOutcome]] = {}
         self._lock = asyncio.Lock()
+        self._runtime_directory = directory / node.name
+        self._runtime_directory.mkdir()
+        self._relay_listener: socket.socket | None = None  # As the descriptor store keeps it.
 
     async def start(self) -> None:
         await self._switch_members(next(iter(self._bundles)))
@@ -129,12 +142,15 @@ class HollowHost:
             await self._successors.pop(name).close()
         if not release:
             return
-        codec = importlib.import_module(f"hitless_cloud.releases.v{release}.messages").CODEC
-        for component in self._bundles[release].manifest.get_components("host"):
-            current = self._successors.get(component.name) or self._serving.get(component.name)
+        manifest = self._bundles[release].manifest
+        codec = _import_codec(manifest)
+        relay_path = get_relay_path(self._node, codec, str(self._runtime_directory))
+        for name in (component.name for component in manifest.get_components("host")):
+            current = self._successors.get(name) or self._serving.get(name)
             if current is None or current.release != release:
-                self._successors[component.name] = HollowMember(
-                    self._node, component.name, codec, self._shard.conductors, self._client_context
+                self._successors[name] = HollowMember(
+                    *(self._node, name, release, codec, self._shard.conductors),
+                    *(self._client_context, None if name == _RELAY_COMPONENT else relay_path),
                 )
         for member in self._successors.values():
             await wait_for_event(member.link.state_known, AgentBase.conductor_wait_s)
@@ -152,10 +168,19 @@ class HollowHost:
             await predecessor.close()
         await successor.link.register(sole=not is_handoff)
         self._serving[component] = self._successors.pop(component)
+        if component == _RELAY_COMPONENT:
+            await self._serve_relay(successor)
         successor.start_serving()
         if predecessor and is_handoff:
             await predecessor.close()
             await successor.link.retire_peer(predecessor.incarnation)
+
+    async def _serve_relay(self, member: HollowMember) -> None:
+        codec = _import_codec(self._bundles[member.release].manifest)
+        if path := get_relay_path(self._node, codec, str(self._runtime_directory)):
+            if self._relay_listener is None:
+                self._relay_listener = socket.create_server(path, family=socket.AF_UNIX)
+            await member.link.serve_relay(self._relay_listener)
 
 
 async def serve_shard(path: Path) -> None:

@@ -40,14 +40,16 @@ class HollowMember:
         self,
         node: NodeDescription,
         component: str,
+        release: str,
         codec: Codec,
         conductors: dict[str, str],
         context: ssl.SSLContext,
+        relay_path: str | None,
     ) -> None:
-        self.release = str(codec.newest_version)
+        self.release = release
         self.incarnation = f"{node.name}:{secrets.token_hex(8)}:{self.release}"
         registration = Registration(node, component, self.incarnation, codec.newest_version, False)
-        self.link = ConductorLink(conductors, context, registration, codec)
+        self.link = ConductorLink(conductors, context, registration, codec, relay_path)
         self.link.start()
         self._host, self._component = node.name, component
         self._is_serving = False

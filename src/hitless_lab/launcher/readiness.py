@@ -16,8 +16,10 @@ from hitless_lab.launcher.bundles import get_bundle_path
 
 # A poll's interval is this share of the wait so far, within these bounds.
 _POLL_INTERVAL_RATIO, _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.03, 0.03, 0.5
-_RECENT_MEMBERS_SQL = """SELECT node, component FROM members JOIN heartbeats USING (incarnation)
-WHERE NOT exited AND received_at > now() - make_interval(secs => $1)"""
+# A heartbeat session stores no time for a member, but drops one that was silent for 5 s.
+_RECENT_MEMBERS_SQL = """
+SELECT node, component FROM member_status LEFT JOIN heartbeats USING (incarnation)
+WHERE (NOT exited AND received_at > now() - make_interval(secs => $1)) OR (reachable AND $1 > 6)"""
 
 
 async def wait_until_resolved(get_problem: Callable[[], Awaitable[str]], timeout_s: float) -> None:

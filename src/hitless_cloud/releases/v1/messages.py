@@ -10,7 +10,8 @@ from typing import Literal
 import msgspec
 
 from hitless.protocol.configuration import Strict
-from hitless_cloud.compat.codec import Codec, Format, Formats
+from hitless_cloud.compat.codec import ABSENT, Codec, Format, Formats
+from hitless_cloud.compat.membership import HostHeartbeat, HostHeartbeatReply
 from hitless_cloud.services import messages as neutral
 from hitless_cloud.services.messages import GuestReport
 
@@ -83,5 +84,9 @@ def _decode_guests(report: ReportGuests) -> neutral.ReportGuests:
     )
 
 
-FORMATS: Formats = {neutral.ReportGuests: Format(ReportGuests, _encode_guests, _decode_guests)}
+FORMATS: Formats = {
+    HostHeartbeat: ABSENT,
+    HostHeartbeatReply: ABSENT,
+    neutral.ReportGuests: Format(ReportGuests, _encode_guests, _decode_guests),
+}
 CODEC = Codec({1: FORMATS})

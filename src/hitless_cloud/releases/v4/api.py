@@ -1,7 +1,7 @@
 """The tenant API of release 4."""
 
 from hitless.protocol.supervised import run_service
-from hitless_cloud.releases.v3.features import FEATURES
+from hitless_cloud.releases.v4.features import FEATURES
 from hitless_cloud.releases.v4.rows import ROW_FORMATS
 from hitless_cloud.services.api.service import Api
 

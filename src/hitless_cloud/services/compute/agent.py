@@ -31,7 +31,7 @@ from hitless_cloud.services.messages import (
     WatchHost,
 )
 from hitless_cloud.services.retry import repeat_forever
-from hitless_cloud.services.service import AgentBase
+from hitless_cloud.services.service import AgentBase, adopt_listener
 from hitless_cloud.services.storage.messages import EraseVolume
 
 _MIN_UNLISTED_DELAY_S, _MAX_UNLISTED_DELAY_S = 0.5, 60.0
@@ -40,6 +40,7 @@ _MAX_ARRIVAL_DELAY_S = 1.0
 # Two recoveries of one backup differ only by the microseconds between them.
 _MIN_REVISION_JUMP = 1 << 16
 _USAGE_RETRY_DELAY_S = 2.0
+_RELAY_KEY = "relay"
 _RETURN_INTERVAL_S = _UNLISTED_COPY_INTERVAL_S = 5.0
 
 
@@ -61,6 +62,8 @@ def _is_exit(report: GuestReport | GuestEvent) -> bool:
 
 
 class ComputeAgent(AgentBase):
+    is_relay = True
+
     def __init__(self, context: ServiceContext, codec: Codec) -> None:
         super().__init__(context, codec)
         self._host = HostServices(self)
@@ -79,6 +82,9 @@ class ComputeAgent(AgentBase):
         self._revision_jumped = asyncio.Event()
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
+        if self.relay_path is not None:
+            with adopt_listener(self.context, stored, self.relay_path, _RELAY_KEY) as listener:
+                await self.link.serve_relay(listener)
         # Not loaded in `prepare`: an older view could launch a guest that has been deleted since.
         for iteration in (
             self._receive_state,
@@ -93,6 +99,7 @@ class ComputeAgent(AgentBase):
             self.tasks.spawn(repeat_forever(iteration))
 
     async def stop(self) -> None:
+        self.link.close_relay()
         await self.tasks.cancel()
 
     async def answer_query(self, name: str, argument: bytes) -> bytes:

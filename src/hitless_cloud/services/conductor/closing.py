@@ -5,6 +5,7 @@ import contextlib
 import os
 import time
 from collections.abc import Mapping
+from typing import Self
 
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.peer import Listener
@@ -20,20 +21,24 @@ _POLL_INTERVAL_S = 0.02
 class ConnectionCounter:
     """An eventfd that a conductor shares with its successor, through the descriptor store."""
 
-    def __init__(self, context: ServiceContext, stored: Mapping[str, StoredEntry]) -> None:
+    def __init__(self, descriptor: int) -> None:
+        self.descriptor = descriptor
+
+    @classmethod
+    def adopt(cls, context: ServiceContext, stored: Mapping[str, StoredEntry]) -> Self:
         if COUNTER_KEY in stored:
-            [self._descriptor] = stored[COUNTER_KEY].descriptors
-        else:
-            self._descriptor = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
-            context.descriptors.store(COUNTER_KEY, b"", [self._descriptor])
+            return cls(stored[COUNTER_KEY].descriptors[0])
+        descriptor = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_NONBLOCK)
+        context.descriptors.store(COUNTER_KEY, b"", [descriptor])
+        return cls(descriptor)
 
     def increment(self) -> None:
-        os.eventfd_write(self._descriptor, 1)
+        os.eventfd_write(self.descriptor, 1)
 
     def take_count(self) -> int:
         """Return the number of connections that were admitted since the previous call."""
         with contextlib.suppress(BlockingIOError):
-            return os.eventfd_read(self._descriptor)
+            return os.eventfd_read(self.descriptor)
         return 0
 
 

@@ -1,0 +1,201 @@
+"""Shares one connection to a conductor among the members of a host.
+
+One member, the compute agent, relays the others' frames from a Unix socket, and sends their
+heartbeats with its own. It never invents one: a member that stops sending falls silent at the
+conductor too. A member whose relay is absent or stalls connects to a conductor itself, and returns
+once the relay answers again, so no member's reachability depends on another's.
+"""
+
+import asyncio
+import contextlib
+import dataclasses
+import os
+import random
+import socket
+import weakref
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from hitless.rpc.peer import Frame, Listener, Peer, RemoteError, connect_unix, serve
+from hitless.rpc.tasks import Signal, TaskSet
+from hitless_cloud.compat.codec import Codec
+from hitless_cloud.compat.connection import (
+    CALL_TIMEOUT_S,
+    MEMBERSHIP_TIMEOUT_S,
+    ConductorConnection,
+)
+from hitless_cloud.compat.membership import (
+    Heartbeat,
+    HeartbeatReply,
+    HostHeartbeat,
+    MemberStatus,
+    NodeDescription,
+    RegistrationRefusedError,
+    VersionState,
+)
+
+# A relay's successor accepts after its registration, and one that follows a crash after its start.
+CONNECT_TIMEOUT_S = 1.0
+RETURN_INTERVAL_RANGE_S = (1.0, 3.0)
+# Shorter than a member's timeout, which then tells a stalled relay from a slow conductor.
+MAX_REPLY_DELAY_S = 1.5
+# For the members' next heartbeats, which follow each reply within a millisecond on an idle host.
+_COLLECTION_TIMEOUT_S = 0.1
+SendHeartbeats = Callable[[Sequence[Heartbeat]], Awaitable[Sequence[HeartbeatReply]]]
+
+
+def get_relay_path(node: NodeDescription, codec: Codec, runtime_directory: str) -> str | None:
+    """Return the relay's socket, or None if the node or the release has no relay."""
+    if node.role == "host" and codec.has_type(HostHeartbeat, codec.newest_version):
+        return os.path.join(runtime_directory, "relay.sock")
+    return None
+
+
+@dataclasses.dataclass
+class _RelayedMember:
+    incarnation: str
+    unsent: Heartbeat | None = None
+    is_expected: bool = False  # It has just been answered, and so is about to send a heartbeat.
+    status: MemberStatus = "registered"
+
+
+class Relay:
+    def __init__(self, connection: ConductorConnection, state: VersionState | None) -> None:
+        self._connection = connection
+        self._listener: Listener | None = None
+        self._members = weakref.WeakKeyDictionary[Peer, _RelayedMember]()
+        self._state = state  # Of the last reply, unless a failure has followed.
+        self._answered, self._received = Signal(), Signal()
+
+    async def serve(self, listening_socket: socket.socket) -> None:
+        self._listener = await serve(listening_socket, self._handle_frame, None)
+
+    def close(self) -> None:
+        if self._listener is not None:
+            self._listener.close()
+
+    async def exchange_heartbeats(self, own: Heartbeat, send: SendHeartbeats) -> HeartbeatReply:
+        """Call `send` with `own` and the heartbeats that have arrived. Return its reply."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_COLLECTION_TIMEOUT_S):
+                while any(member.is_expected for member in self._list_members()):
+                    await self._received.wait(_COLLECTION_TIMEOUT_S)
+        heard = []
+        for member in self._list_members():
+            if member.unsent is not None:
+                heard.append((member, member.unsent))
+            member.unsent, member.is_expected = None, False
+        try:
+            own_reply, *replies = await send([own, *(heartbeat for _, heartbeat in heard)])
+        except OSError:
+            self._state = None
+            for member, heartbeat in heard:
+                member.unsent = member.unsent or heartbeat
+            raise
+        for (member, _), reply in zip(heard, replies, strict=True):
+            member.status, member.is_expected = reply.status, True
+        self._state = own_reply.state
+        self._answered.notify()
+        return own_reply
+
+    def _list_members(self) -> list[_RelayedMember]:
+        return [member for peer, member in self._members.items() if not peer.closed.is_set()]
+
+    async def _handle_frame(self, peer: Peer, frame: Frame) -> bytes:
+        if frame.method == "identify":
+            self._members[peer] = _RelayedMember(msgspec.msgpack.decode(frame.body, type=str))
+            return b""
+        if (member := self._members.get(peer)) is None:
+            raise RemoteError("unregistered", f"{frame.method} came before identify")
+        if frame.method == "heartbeat":
+            heartbeat = msgspec.msgpack.decode(frame.body, type=Heartbeat)
+            return msgspec.msgpack.encode(await self._answer_heartbeat(member, heartbeat))
+        if frame.version == 0:
+            try:
+                return await self._connection.call_registry(frame.method, frame.body)
+            except RegistrationRefusedError as error:
+                raise RemoteError("refused", str(error)) from None
+        upstream = await self._connection.get_peer()
+        self._connection.select_sender(upstream, member.incarnation)
+        return await upstream.call(
+            frame.method, frame.body, version=frame.version, timeout_s=CALL_TIMEOUT_S
+        )
+
+    async def _answer_heartbeat(
+        self, member: _RelayedMember, heartbeat: Heartbeat
+    ) -> HeartbeatReply:
+        member.unsent, member.is_expected = heartbeat, False
+        self._received.notify()
+        if self._state is None or self._state.epoch <= heartbeat.known_epoch:
+            await self._answered.wait(MAX_REPLY_DELAY_S)
+        if self._state is None:
+            raise ConnectionError("no conductor answers the relay")
+        status = member.status
+        if status == "unregistered":  # The member registers once for each such reply.
+            member.status = "registered"
+        return HeartbeatReply(self._state, status)
+
+
+class RelayedConnection:
+    """A member's way to the conductors: through the relay at `path`, or else through `direct`."""
+
+    def __init__(self, path: str, direct: ConductorConnection, incarnation: str) -> None:
+        self._path = path
+        self._direct = direct
+        self._incarnation = incarnation
+        self._relay_peer: Peer | None = None
+        self._is_direct = False
+        self._connect_lock = asyncio.Lock()
+        self._tasks = TaskSet()
+
+    async def get_peer(self) -> Peer:
+        async with self._connect_lock:
+            if not self._is_direct and (not self._relay_peer or self._relay_peer.closed.is_set()):
+                self._relay_peer = await self._connect()
+                if self._relay_peer is None:
+                    self._leave_relay()
+        return self._relay_peer or await self._direct.get_peer()
+
+    async def call_registry(self, method: str, body: bytes) -> bytes:
+        if (peer := await self.get_peer()) is not self._relay_peer:
+            return await self._direct.call_registry(method, body)
+        try:
+            return await peer.call(method, body, timeout_s=MEMBERSHIP_TIMEOUT_S)
+        except TimeoutError:
+            if method == "heartbeat" and peer is self._relay_peer:  # Others wait for a conductor.
+                peer.close()
+                self._leave_relay()
+            raise
+        except RemoteError as error:
+            if error.code == "refused":
+                raise RegistrationRefusedError(str(error)) from None
+            raise ConnectionError(str(error)) from None
+
+    def close(self) -> None:
+        self._tasks.request_cancellation()
+        self._direct.close()
+        if self._relay_peer is not None:
+            self._relay_peer.close()
+
+    async def _connect(self) -> Peer | None:
+        with contextlib.suppress(OSError, RemoteError), contextlib.ExitStack() as on_failure:
+            peer = await connect_unix(self._path)
+            on_failure.callback(peer.close)
+            body = msgspec.msgpack.encode(self._incarnation)
+            await peer.call("identify", body, timeout_s=CONNECT_TIMEOUT_S)
+            on_failure.pop_all()
+            return peer
+        return None
+
+    def _leave_relay(self) -> None:
+        self._relay_peer, self._is_direct = None, True
+        self._tasks.spawn(self._return_to_relay())
+
+    async def _return_to_relay(self) -> None:
+        peer = None
+        while peer is None:
+            await asyncio.sleep(random.uniform(*RETURN_INTERVAL_RANGE_S))
+            peer = await self._connect()
+        self._relay_peer, self._is_direct = peer, False
+        await self._direct.disconnect()  # Its calls fail, and are repeated through the relay.

@@ -1,0 +1,321 @@
+"""Release 5: one connection for each host, heartbeat sessions and a conductor's workers."""
+
+import asyncio
+import os
+import signal
+import socket
+import uuid
+
+import pytest
+
+from hitless.rpc.peer import RemoteError, connect_tls
+from hitless.rpc.tls import create_context
+from hitless_cloud.compat import cap, connection, gateway, heartbeat_session, relay
+from hitless_cloud.compat.heartbeat_session import HeartbeatSession
+from hitless_cloud.compat.link import ConductorLink
+from hitless_cloud.compat.membership import Heartbeat, HostHeartbeat, NodeDescription, Registration
+from hitless_cloud.releases.v5.messages import CODEC
+from hitless_cloud.services.conductor import heartbeat_pacing, workers
+from hitless_cloud.services.conductor.service import Conductor
+from hitless_cloud.services.messages import ReportPorts, WatchHost
+from tests.support.waiting import wait_until
+
+HOST = NodeDescription("host", "host", "127.0.0.1:1")
+NEIGHBOURS = ("hypervisor", "network_agent", "storage_agent")
+
+
+class Host:
+    """A relay and its neighbours, which are links in the test's process."""
+
+    def __init__(self, cloud, conductors, directory):
+        self.links = {}
+        self._addresses = {item.context.node: item.control.conductor_listen for item in conductors}
+        self._context = create_context(cloud.issue_certificate("host", "host"), server_side=False)
+        self._path = str(directory / "relay.sock")
+        self._listener = socket.socket(socket.AF_UNIX)  # As the descriptor store keeps it.
+        self._listener.bind(self._path)
+        self._listener.listen()
+
+    async def start_member(self, component):
+        registration = Registration(HOST, component, f"host:{uuid.uuid4().hex}", 5, False)
+        path = None if component == "compute_agent" else self._path
+        link = ConductorLink(self._addresses, self._context, registration, CODEC, path)
+        self.links[component] = link
+        link.start()
+        await link.register(sole=True)
+        if path is None:
+            await link.serve_relay(self._listener)
+        return link
+
+    async def close(self):
+        for link in self.links.values():
+            await link.close()
+        self._listener.close()
+
+
+async def start_conductor(cloud, predecessor=None):
+    return await cloud.start_service(
+        "conductor", 5, lambda context: Conductor(context, CODEC, HeartbeatSession), predecessor
+    )
+
+
+@pytest.fixture
+async def cloud(create_cloud, monkeypatch):
+    """Members expire after 2.5 s, and try the relay again after 0.1 s."""
+    monkeypatch.setattr(gateway, "MEMBER_TIMEOUT_RATIO", 2.5)
+    monkeypatch.setattr(relay, "RETURN_INTERVAL_RANGE_S", (0.1, 0.1))
+    created = await create_cloud(5)
+    await created.stop_service(created.conductor)
+    created.conductor = await start_conductor(created)
+    return created
+
+
+@pytest.fixture
+async def host(cloud, tmp_path_factory):
+    created = Host(cloud, [cloud.conductor], tmp_path_factory.mktemp("run"))
+    for component in ("compute_agent", *NEIGHBOURS):
+        await created.start_member(component)
+    await wait_until(lambda: has_session_members(cloud, 4))
+    await cloud.database.execute("DELETE FROM heartbeats WHERE incarnation LIKE 'host:%'")
+    yield created
+    await created.close()
+
+
+async def has_session_members(cloud, count):
+    sql = "SELECT count(DISTINCT incarnation) FROM session_members"
+    return await cloud.database.fetch_value(sql) == count
+
+
+async def list_unreachable(cloud):
+    sql = "SELECT component FROM member_status WHERE node = 'host' AND NOT reachable ORDER BY 1"
+    return [row[0] for row in await cloud.database.fetch(sql)]
+
+
+async def collect_unreachable(cloud, duration_s):
+    components = set()
+    for _ in range(int(duration_s / 0.1)):
+        components.update(await list_unreachable(cloud))
+        await asyncio.sleep(0.1)
+    return components
+
+
+def count_connections(cloud):
+    return len(cloud.conductor.server.listener.peers)
+
+
+async def set_cap(cloud, version):
+    sql = "UPDATE version_state SET epoch = epoch + 1, cap = $1, floor = $1, contracted = 4"
+    await cloud.database.execute(sql, version)
+
+    async def is_acknowledged():
+        return not await cloud.database.fetch(cap.UNACKNOWLEDGED_SQL)
+
+    await wait_until(is_acknowledged)
+
+
+async def test_members_share_a_connection_and_their_heartbeats_write_no_row(cloud, host):
+    sql = """SELECT xmin::text FROM session_members
+        UNION ALL SELECT xmin::text FROM heartbeats WHERE incarnation LIKE 'host:%' ORDER BY 1"""
+    await asyncio.sleep(0.6)  # Until the flush of the first heartbeats.
+    before = await cloud.database.fetch(sql)
+
+    assert await collect_unreachable(cloud, 3) == set()
+
+    assert await cloud.database.fetch(sql) == before
+    assert count_connections(cloud) == 1
+    assert (await host.links["network_agent"].call(WatchHost(-1))).guests == ()
+
+
+@pytest.mark.parametrize("version", [4, 5])
+async def test_only_the_member_that_stops_becomes_unreachable(cloud, host, monkeypatch, version):
+    monkeypatch.setattr(gateway, "MEMBER_TIMEOUT_S", 2.5)
+    await set_cap(cloud, version)
+
+    await host.links["storage_agent"]._tasks.cancel()  # Its connection stays open.
+
+    assert await wait_until(lambda: list_unreachable(cloud)) == ["storage_agent"]
+    assert await collect_unreachable(cloud, 1) == {"storage_agent"}
+    assert count_connections(cloud) == 1
+
+
+async def test_relay_sends_no_host_heartbeat_below_version_5(cloud, host, monkeypatch):
+    await set_cap(cloud, 4)
+    frames, accept_heartbeat = [], gateway.MembershipGateway.accept_heartbeat
+
+    def record_frame(self, peer, frame, interval_s):
+        frames.append((frame.method, frame.version))
+        return accept_heartbeat(self, peer, frame, interval_s)
+
+    monkeypatch.setattr(gateway.MembershipGateway, "accept_heartbeat", record_frame)
+
+    await wait_until(lambda: len(frames) >= 8)
+    assert set(frames) == {("heartbeat", 0)}
+    await set_cap(cloud, 5)
+    await wait_until(lambda: ("HostHeartbeat", 5) in frames)
+
+
+async def test_each_relayed_member_acknowledges_for_itself(cloud, host):
+    with host.links["hypervisor"].pin_version():
+        activation = asyncio.create_task(set_cap(cloud, 4))
+
+        async def is_only_hypervisor_left():
+            rows = await cloud.database.fetch(cap.UNACKNOWLEDGED_SQL)
+            return [row["component"] for row in rows] == ["hypervisor"]
+
+        await wait_until(is_only_hypervisor_left)
+        await asyncio.sleep(1.2)
+        assert await is_only_hypervisor_left()
+    await activation
+
+
+async def test_removed_member_is_fenced_and_refused_beside_its_neighbours(cloud, host):
+    removed, other = host.links["network_agent"], host.links["storage_agent"]
+
+    await cloud.run_operation(cap.remove_members, "host", "network_agent")
+
+    refused = asyncio.create_task(removed.call(ReportPorts({})))
+    for link in (other, host.links["compute_agent"]) * 10:
+        await link.call(ReportPorts({}))
+    await wait_until(removed.fenced.is_set, timeout_s=heartbeat_session.RECHECK_INTERVAL_S / 2)
+    assert not refused.done()
+    assert not other.fenced.is_set()
+    refused.cancel()
+
+
+async def test_restart_of_the_relay_opens_no_other_connection(cloud, host):
+    await host.links["compute_agent"].close()
+    await asyncio.sleep(0.2)
+    assert count_connections(cloud) == 0
+    await host.start_member("compute_agent")
+
+    assert await collect_unreachable(cloud, 3) == set()
+    assert count_connections(cloud) == 1
+
+
+@pytest.mark.parametrize("fault", ["exit", "stall", "removal"])
+async def test_neighbours_of_a_failed_relay_stay_reachable_and_return(
+    cloud, host, monkeypatch, fault
+):
+    monkeypatch.setattr(gateway, "MEMBER_TIMEOUT_RATIO", 5)
+    await asyncio.sleep(1.2)
+    failed = host.links["compute_agent"]
+    if fault == "stall":
+        monkeypatch.setattr(failed._remote.relay, "_answer_heartbeat", lambda *_: asyncio.Future())
+        failed._remote.relay._listener.stop_accepting()
+        await failed._tasks.cancel()
+    elif fault == "exit":
+        await failed.close()
+    else:
+        await cloud.run_operation(cap.remove_members, "host", "compute_agent")
+
+    assert await collect_unreachable(cloud, 6.5) <= {"compute_agent"}
+
+    assert await list_unreachable(cloud) == ["compute_agent"] * (fault != "removal")
+    await failed.close()
+    await host.start_member("compute_agent")
+    await wait_until(lambda: count_connections(cloud) == 1)
+    await host.links["network_agent"].call(ReportPorts({}))
+
+
+async def test_neighbours_stay_with_a_relay_whose_conductor_is_silent(cloud, host, monkeypatch):
+    attempts = []
+
+    async def record_attempt(*arguments):
+        attempts.append(arguments)
+        await asyncio.Future()
+
+    monkeypatch.setattr(gateway.MembershipGateway, "accept_heartbeat", lambda *_: True)
+    monkeypatch.setattr(connection, "connect_tls", record_attempt)
+
+    await asyncio.sleep(5)
+
+    assert len(attempts) == 1
+
+
+async def test_timeouts_follow_the_interval_of_a_busy_conductor(cloud, host, monkeypatch):
+    [peer] = cloud.conductor.server.listener.peers
+
+    monkeypatch.setattr(heartbeat_pacing, "MAX_HEARTBEATS_PER_S", 0.1)
+
+    await wait_until(lambda: host.links["compute_agent"].get_heartbeat_age_s() > 2.7)
+    assert await collect_unreachable(cloud, 1) == set()
+    assert cloud.conductor.server.listener.peers == {peer}
+
+
+@pytest.mark.parametrize(
+    ("role", "incarnation", "interval_s", "code"),
+    [
+        ("host", "other:a", 1, "refused"),
+        ("network", "node:a", 1, "refused"),
+        ("host", "node:a", 3600, "unreadable"),
+    ],
+)
+async def test_invalid_host_heartbeat_is_refused(cloud, role, incarnation, interval_s, code):
+    context = create_context(cloud.issue_certificate("node", role), server_side=False)
+    conductor = cloud.conductor
+    peer = await connect_tls(conductor.control.conductor_listen, conductor.context.node, context)
+    request = HostHeartbeat((Heartbeat("node:b", 0, 0), Heartbeat(incarnation, 0, 0)), interval_s)
+
+    with pytest.raises(RemoteError) as error:
+        await peer.call("HostHeartbeat", CODEC.encode(request, 5), version=5, timeout_s=30)
+
+    peer.close()
+    assert error.value.code == code
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "TRUNCATE heartbeat_sessions CASCADE",  # A failover.
+        """WITH _ AS (DELETE FROM session_members)
+        UPDATE heartbeat_sessions SET sequence_number = -1""",  # The restore of an earlier dump.
+    ],
+)
+async def test_session_is_stored_again_after_its_loss(cloud, host, sql):
+    await cloud.database.execute(sql)
+
+    await wait_until(lambda: has_session_members(cloud, 4))
+    assert await list_unreachable(cloud) == []
+
+
+@pytest.mark.parametrize(("age_s", "is_reachable"), [(14, True), (16, False), (-3600, False)])
+async def test_lost_conductors_members_stay_reachable_for_15_s(cloud, host, age_s, is_reachable):
+    async with cloud.database.transaction(10) as transaction:
+        sql = "UPDATE heartbeat_sessions SET renewed_at = now() - make_interval(secs => $1)"
+        await transaction.execute(sql, age_s)
+        await transaction.execute("DELETE FROM heartbeats")
+        sql = "SELECT reachable FROM member_status WHERE node = 'host'"
+        assert [row[0] for row in await transaction.fetch(sql)] == [is_reachable] * 4
+
+
+async def test_stall_of_a_conductor_expires_no_member(cloud, host):
+    session = HeartbeatSession(cloud.database)
+    session.record_heartbeat(Heartbeat("host:a", 1, 1), 5)
+
+    session._ticked_at -= 60
+    await session.save()
+
+    assert "host:a" in session
+
+
+async def test_workers_serve_are_replaced_and_stop_with_their_conductor(cloud, monkeypatch):
+    monkeypatch.setattr(workers, "MEMBERS_PER_PROCESS", 1)
+    monkeypatch.setattr(workers, "compute_max_process_count", lambda: 2)
+    conductor = await start_conductor(cloud)
+    conductor.server.listener.stop_accepting()
+    [pid] = await wait_until(lambda: set(conductor.workers.pids))
+    link = await cloud.add_node("host", release=5, conductor=conductor)
+    await wait_until(lambda: has_session_members(cloud, 1))
+
+    os.kill(pid, signal.SIGKILL)
+
+    assert (await link.call(WatchHost(-1))).guests == ()
+    [replacement_pid] = conductor.workers.pids - {pid}
+    await cloud.stop_service(conductor)
+    assert not os.path.exists(f"/proc/{replacement_pid}")
+
+
+async def test_small_cloud_has_no_worker(cloud, host):
+    await asyncio.sleep(0.1)
+
+    assert (await start_conductor(cloud)).workers.pids == set()
