@@ -12,9 +12,10 @@ from hitless.protocol.node_api import StaleEpochError
 from hitless_cloud.compat.registry import Registry
 from hitless_cloud.services.conductor import closing, heartbeat_pacing, reachability
 from hitless_cloud.services.conductor.service import Conductor
-from hitless_cloud.services.messages import WatchRoutes
+from hitless_cloud.services.messages import WatchHost, WatchRoutes
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import desired_state, fleet_view, operations, scheduling
+from hitless_cloud.services.store.transactions import DESIRED_STATE_CHANNEL
 from tests.support.control_plane import (
     cordon_node,
     get_guests,
@@ -39,9 +40,35 @@ async def test_revision_cursor_returns_a_change_that_commits_late(cloud):
     async def is_delta_empty():
         nonlocal cursor
         revisions, cursor = await desired_state.load_revisions(cloud.database, cursor)
-        return list(revisions) == [desired_state.ROUTES_TOPIC]
+        return list(revisions) == [desired_state.ROUTES_KEY]
 
     await wait_until(is_delta_empty)
+
+
+@pytest.mark.parametrize("is_notified", [True, False])
+async def test_change_is_sent_on_its_notification_or_else_at_the_next_recheck(
+    cloud, monkeypatch, is_notified
+):
+    link = await cloud.add_node("host")
+    state = await link.call(WatchHost((await link.call(WatchHost(-1))).revision - 1))
+    if is_notified:
+        blocked = asyncio.Event()
+
+        async def block_recheck(*_arguments):
+            blocked.set()
+            await asyncio.Future()
+
+        monkeypatch.setattr(desired_state, "load_revisions", block_recheck)
+        await blocked.wait()
+    watch = asyncio.create_task(link.call(WatchHost(state.revision)))
+    cloud.database.notify(DESIRED_STATE_CHANNEL, ["host"])  # Without a change, it ends no watch.
+    assert not (await asyncio.wait([watch], timeout=0.2))[0]
+
+    await cloud.database.execute("UPDATE node_state SET desired_revision = desired_revision + 1")
+    if is_notified:
+        cloud.database.notify(DESIRED_STATE_CHANNEL, ["host"])
+
+    assert (await watch).revision == state.revision + 1
 
 
 @pytest.mark.parametrize("conflict", ["cordon", "memory", "group"])

@@ -13,6 +13,7 @@ from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.messages import Acknowledgement, HostState, PortState, RouteState
 from hitless_cloud.services.store import desired_state, unlisted_guests, unverified_volumes
 from hitless_cloud.services.store.reports import Report, ReportRecorder, is_already_recorded
+from hitless_cloud.services.store.transactions import ROUTES_KEY
 
 
 def _authorize_node(peer: Peer, role: str) -> str:
@@ -40,14 +41,18 @@ class AgentRequests:
 
     async def _watch_host(self, peer: Peer, request: messages.WatchHost) -> HostState:
         host = _authorize_node(peer, "host")
-        if await self._wait_for_change(host, request.after_revision):
+
+        async def load_state() -> HostState:
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
                 return await desired_state.load_host_state(self._database, host)
-        return HostState(request.after_revision, ())
+
+        state = await self._tracker.watch_state(host, request.after_revision, load_state)
+        return state or HostState(request.after_revision, ())
 
     async def _watch_ports(self, peer: Peer, request: messages.WatchPorts) -> PortState:
         host = _authorize_node(peer, "host")
-        if await self._wait_for_change(host, request.after_revision):
+
+        async def load_state() -> PortState:
             sent = self._sent_ports.get(peer)
             known_ports = sent.ports if sent else ()
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
@@ -58,17 +63,18 @@ class AgentRequests:
                         self._database, host, state, sent
                     )
             return state
-        return PortState(request.after_revision, (), ())
+
+        state = await self._tracker.watch_state(host, request.after_revision, load_state)
+        return state or PortState(request.after_revision, (), ())
 
     async def _watch_routes(self, peer: Peer, request: messages.WatchRoutes) -> RouteState:
-        node = _authorize_node(peer, "network")
-        await self._wait_for_change(desired_state.ROUTES_TOPIC, request.after_revision)
-        return await desired_state.load_route_state(self._database, node, request.after_revision)
+        node, revision = _authorize_node(peer, "network"), request.after_revision
 
-    async def _wait_for_change(self, topic: str, after_revision: int) -> bool:
-        return await self._tracker.wait_for_revision(
-            topic, after_revision, messages.WATCH_TIMEOUT_S
-        )
+        async def load_state() -> RouteState:
+            return await desired_state.load_route_state(self._database, node, revision)
+
+        state = await self._tracker.watch_state(ROUTES_KEY, revision, load_state)
+        return state or await load_state()  # It lists the gateways at any revision.
 
     async def _accept_report(self, peer: Peer, report: Report) -> Acknowledgement:
         """Reports that arrive during a commit share the next transaction."""

@@ -1,69 +1,130 @@
-"""Follows the revisions that agents wait for, with one query however many agents wait."""
+"""Follows the revisions that agents wait for, however many agents wait.
+
+A notification names the changed nodes, whose watchers then load their state without another query.
+It can be lost, so once a second one query returns the revisions that have changed since the last.
+"""
 
 import asyncio
 import collections
-import contextlib
 import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from hitless.database.client import Database
 from hitless.rpc.tasks import Signal, wait_for_event
+from hitless_cloud.services import messages
+from hitless_cloud.services.messages import HostState, PortState, RouteState
 from hitless_cloud.services.store import desired_state, history
-from hitless_cloud.services.store.transactions import DESIRED_STATE_CHANNEL
+from hitless_cloud.services.store.transactions import DESIRED_STATE_CHANNEL, ROUTES_KEY
 
+StateT = TypeVar("StateT", HostState, PortState, RouteState)
 RECHECK_INTERVAL_S = 1.0
+_MIN_RECHECK_INTERVAL_S = 0.005
 _MIN_REBASE_INTERVAL_S = 60.0  # For the requests of one topic, whose revisions may be false.
 
 
 class RevisionTracker:
+    """A topic is a node's name, or ROUTES_KEY."""
+
     def __init__(self, database: Database, private_network: str) -> None:
         self._database = database
         self._private_network = private_network
         self._requested_revisions: dict[str, int] = {}  # Those above `_revisions`, by topic.
-        self._distrusted_until: dict[str, float] = {}
+        self._next_rebase_times: dict[str, float] = {}
         self._revisions: dict[str, int] = {}
+        self._notification_count = 0
+        # The number of each topic's last notification, until a read that began later has ended.
+        self._notified: dict[str, int] = {}
+        self._recheck_due = asyncio.Event()
         self._signals: dict[str, Signal] = collections.defaultdict(Signal)
 
     async def follow_revisions(self) -> None:
-        notified = asyncio.Event()
-        self._database.listen(DESIRED_STATE_CHANNEL, lambda _: notified.set())
-        cursor, reload_at = None, 0.0
+        self._database.listen(DESIRED_STATE_CHANNEL, self._handle_notification)
+        cursor = None
         while True:
-            notified.clear()
-            if time.monotonic() >= reload_at:  # A restored database reuses transaction IDs.
-                cursor, reload_at = None, time.monotonic() + RECHECK_INTERVAL_S
-            with contextlib.suppress(ConnectionError):
-                requested = {} if cursor else dict(self._requested_revisions)
-                revisions, cursor = await desired_state.load_revisions(self._database, cursor)
-                await self._rebase_if_behind(revisions, requested)
-                for topic, revision in revisions.items():
-                    if revision != self._revisions.get(topic):
-                        self._revisions[topic] = revision
-                        self._signals[topic].notify()
-            await wait_for_event(notified, RECHECK_INTERVAL_S)
+            self._recheck_due.clear()
+            try:
+                cursor = await self._recheck_revisions(cursor)
+            except ConnectionError:
+                cursor = None  # A restored database reuses transaction IDs.
+            await asyncio.sleep(_MIN_RECHECK_INTERVAL_S)
+            await wait_for_event(self._recheck_due, RECHECK_INTERVAL_S)
 
-    async def wait_for_revision(self, topic: str, after_revision: int, timeout_s: float) -> bool:
-        """Return whether the revision of `topic` exceeded `after_revision` within `timeout_s`."""
-        deadline = time.monotonic() + timeout_s
+    async def watch_state(
+        self, topic: str, after_revision: int, load_state: Callable[[], Awaitable[StateT]]
+    ) -> StateT | None:
+        """Return a state that is newer than `after_revision`, or None after `WATCH_TIMEOUT_S`."""
+        deadline = time.monotonic() + messages.WATCH_TIMEOUT_S
         if self._revisions.get(topic, -1) < after_revision < 1 << 63:
             requested = self._requested_revisions.get(topic, -1)
             self._requested_revisions[topic] = max(requested, after_revision)
-        while self._revisions.get(topic, -1) <= after_revision:
-            if not await self._signals[topic].wait(deadline - time.monotonic()):
-                return False
-        return True
+        while True:
+            if self._revisions.get(topic, -1) > after_revision:
+                return await load_state()
+            if (number := self._notified.get(topic)) is not None:
+                state = await load_state()
+                if self._notified.get(topic) == number:
+                    del self._notified[topic]
+                if state.revision > self._revisions.get(topic, -1):
+                    self._set_revision(topic, state.revision)
+                if state.revision > after_revision:
+                    return state
+            elif not await self._signals[topic].wait(deadline - time.monotonic()):
+                return None
+            if time.monotonic() >= deadline:
+                return None
 
-    async def _rebase_if_behind(self, revisions: dict[str, int], requested: dict[str, int]) -> None:
-        """`revisions` were read after `requested` arrived, so a lower one shows lost commits."""
-        known = self._revisions
+    def _handle_notification(self, payload: str) -> None:
+        if not payload:
+            self._recheck_due.set()
+            return
+        self._notification_count += 1
+        for topic in payload.split(","):
+            if topic in self._revisions:
+                self._notified[topic] = self._notification_count
+                self._wake_watchers(topic)
+            else:
+                self._recheck_due.set()
+
+    def _set_revision(self, topic: str, revision: int) -> None:
+        self._revisions[topic] = revision
+        self._wake_watchers(topic)
+
+    def _wake_watchers(self, topic: str) -> None:
+        if signal := self._signals.pop(topic, None):
+            signal.notify()
+
+    async def _recheck_revisions(self, cursor: str | None) -> str | None:
+        """Read the revisions that have changed since `cursor`, and return the next cursor."""
+        known, requested = dict(self._revisions), dict(self._requested_revisions)
+        notification_count = self._notification_count
+        revisions, next_cursor = await desired_state.load_revisions(
+            self._database, cursor, list(requested)
+        )
+        await self._rebase_if_behind(revisions, known, requested)
+        for topic, revision in revisions.items():
+            current = self._revisions.get(topic, -1)
+            if revision > current or revision < current == known.get(topic):
+                self._set_revision(topic, revision)
+        self._notified = {
+            topic: number for topic, number in self._notified.items() if number > notification_count
+        }
+        return None if cursor and next_cursor and int(next_cursor) < int(cursor) else next_cursor
+
+    async def _rebase_if_behind(
+        self, revisions: dict[str, int], known: dict[str, int], requested: dict[str, int]
+    ) -> None:
+        """`revisions` were read after the two others, so a lower one shows lost commits."""
         if seen := [known[key] for key, value in revisions.items() if value < known.get(key, -1)]:
             await history.rebase_revisions(self._database, self._private_network, max(seen))
-        for topic, revision in sorted(requested.items()):  # The routes first: they rebase all.
+        # The routes come first, since they rebase all.
+        for topic, revision in sorted(requested.items(), key=lambda item: item[0] != ROUTES_KEY):
             is_lost = revision > revisions.get(topic, revision)
-            if is_lost and time.monotonic() >= self._distrusted_until.get(topic, 0):
-                if topic == desired_state.ROUTES_TOPIC:
+            if is_lost and time.monotonic() >= self._next_rebase_times.get(topic, 0):
+                if topic == ROUTES_KEY:
                     await history.rebase_revisions(self._database, self._private_network, revision)
                 else:
                     await history.rebase_host_revisions(self._database, topic, revision)
-                self._distrusted_until[topic] = time.monotonic() + _MIN_REBASE_INTERVAL_S
+                self._next_rebase_times[topic] = time.monotonic() + _MIN_REBASE_INTERVAL_S
             if self._requested_revisions.get(topic) == revision:
                 del self._requested_revisions[topic]

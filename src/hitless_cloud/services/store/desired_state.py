@@ -1,6 +1,6 @@
 """What agents watch. Each state is read from one snapshot, so its content matches its revision."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from hitless_cloud.services.messages import (
 )
 from hitless_cloud.services.store.history import IS_RECOVERING_SQL
 from hitless_cloud.services.store.routes import AWAITS_ROUTE_SQL
+from hitless_cloud.services.store.transactions import ROUTES_KEY
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 _Rules = tuple[SecurityRule, ...]
@@ -110,21 +111,19 @@ _ROUTE_PAGE_SQL = f"SELECT to_json({_ROUTES_JSON.format('AND address > $3 ORDER 
 
 # A row version that the previous snapshot missed was written by its oldest running transaction, $1,
 # or by a later one. So no column has to record the order of the changes.
-_REVISIONS_SQL = """
+_REVISIONS_SQL = f"""
 SELECT json_object_agg(name, revision), pg_snapshot_xmin(pg_current_snapshot())::text FROM (
     SELECT name, desired_revision FROM node_state
-    WHERE $1::text IS NULL OR age(xmin) <= (SELECT age($1::xid8::xid))
-    UNION ALL SELECT '', revision FROM route_clock
+    WHERE $1::text IS NULL OR age(xmin) <= (SELECT age($1::xid8::xid)) OR name = ANY ($2)
+    UNION ALL SELECT '{ROUTES_KEY}', revision FROM route_clock
 ) revisions (name, revision)"""
-
-ROUTES_TOPIC = ""  # The key of the route revision, beside the node names.
 
 
 async def load_revisions(
-    database: Database, cursor: str | None = None
+    database: Database, cursor: str | None = None, names: Sequence[str] = ()
 ) -> tuple[dict[str, int], str]:
-    """Return at least the revisions changed since `cursor` (None for all), and a new cursor."""
-    [(content, next_cursor)] = await database.fetch(_REVISIONS_SQL, cursor)
+    """Return the revisions of `names`, those changed since `cursor` (None: all), and a cursor."""
+    [(content, next_cursor)] = await database.fetch(_REVISIONS_SQL, cursor, names)
     return msgspec.json.decode(content, type=dict[str, int]), next_cursor
 
 
