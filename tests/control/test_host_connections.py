@@ -17,7 +17,7 @@ from hitless_cloud.compat.membership import Heartbeat, HostHeartbeat, NodeDescri
 from hitless_cloud.releases.v5.messages import CODEC
 from hitless_cloud.services.conductor import heartbeat_pacing, workers
 from hitless_cloud.services.conductor.service import Conductor
-from hitless_cloud.services.messages import ReportPorts, WatchHost
+from hitless_cloud.services.messages import ReportPorts, WatchHost, WatchPorts
 from tests.support.waiting import wait_until
 
 HOST = NodeDescription("host", "host", "127.0.0.1:1")
@@ -152,6 +152,28 @@ async def test_relay_sends_no_host_heartbeat_below_version_5(cloud, host, monkey
     assert set(frames) == {("heartbeat", 0)}
     await set_cap(cloud, 5)
     await wait_until(lambda: ("HostHeartbeat", 5) in frames)
+
+
+async def test_relayed_watch_gets_no_reply_in_a_version_above_the_lowered_cap(
+    cloud, host, monkeypatch
+):
+    link, versions = host.links["network_agent"], []
+    watch = asyncio.create_task(link.call(WatchPorts((await link.call(WatchPorts(-1))).revision)))
+    await set_cap(cloud, 4)
+    [peer] = cloud.conductor.server.listener.peers
+    send_frame = peer._send
+
+    def record_frame(frame):
+        versions.append(frame.version)
+        send_frame(frame)
+
+    monkeypatch.setattr(peer, "_send", record_frame)
+
+    await cloud.database.execute("SELECT advance_revisions('{host}', '{}')")
+
+    await watch
+    await asyncio.sleep(0.1)
+    assert max(versions) == 4
 
 
 async def test_each_relayed_member_acknowledges_for_itself(cloud, host):

@@ -70,6 +70,7 @@ class Peer(asyncio.Protocol):
     ) -> None:
         self.identity: Identity | None = None
         self.closed = asyncio.Event()
+        self.on_abandon: Callable[[int], object] = lambda _call_id: None
         self._handler = handler
         self._inline_handler = inline_handler
         self._peers = set() if peers is None else peers
@@ -179,6 +180,7 @@ class Peer(asyncio.Protocol):
     def _dispatch(self, frame: Frame) -> None:
         if frame.kind is FrameKind.ABANDON:
             self._awaited_call_ids.discard(frame.call_id)
+            self.on_abandon(frame.call_id)
         elif frame.kind is not FrameKind.REQUEST:
             future = self._calls.get(frame.call_id)
             if future is not None and not future.done():

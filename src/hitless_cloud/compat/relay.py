@@ -58,6 +58,12 @@ class _RelayedMember:
     unsent: Heartbeat | None = None
     is_expected: bool = False  # It has just been answered, and so is about to send a heartbeat.
     status: MemberStatus = "registered"
+    calls: dict[int, asyncio.Task[None]] = dataclasses.field(default_factory=dict)
+
+    def abandon_call(self, call_id: int) -> None:
+        """The conductor would otherwise answer a watch in its version, after the cap is lowered."""
+        if call := self.calls.get(call_id):
+            call.cancel()
 
 
 class Relay:
@@ -67,11 +73,15 @@ class Relay:
         self._members = weakref.WeakKeyDictionary[Peer, _RelayedMember]()
         self._state = state  # Of the last reply, unless a failure has followed.
         self._answered, self._received = Signal(), Signal()
+        self._tasks = TaskSet()
 
     async def serve(self, listening_socket: socket.socket) -> None:
-        self._listener = await serve(listening_socket, self._handle_frame, None)
+        self._listener = await serve(
+            listening_socket, self._handle_frame, None, self._accept_request
+        )
 
     def close(self) -> None:
+        self._tasks.request_cancellation()
         if self._listener is not None:
             self._listener.close()
 
@@ -102,25 +112,44 @@ class Relay:
     def _list_members(self) -> list[_RelayedMember]:
         return [member for peer, member in self._members.items() if not peer.closed.is_set()]
 
+    def _accept_request(self, peer: Peer, frame: Frame) -> bool:
+        """An inline handler, so that a call can be abandoned from the moment that it arrives."""
+        if frame.version == 0 or (member := self._members.get(peer)) is None:
+            return False
+        call = member.calls[frame.call_id] = self._tasks.spawn_isolated(
+            self._forward_request(peer, member, frame)
+        )
+        call.add_done_callback(lambda _: member.calls.pop(frame.call_id, None))
+        return True
+
+    async def _forward_request(self, peer: Peer, member: _RelayedMember, frame: Frame) -> None:
+        result: bytes | RemoteError
+        try:
+            upstream = await self._connection.get_peer()
+            self._connection.select_sender(upstream, member.incarnation)
+            result = await upstream.call(
+                frame.method, frame.body, version=frame.version, timeout_s=CALL_TIMEOUT_S
+            )
+        except RemoteError as error:
+            result = error
+        except (OSError, RegistrationRefusedError) as error:
+            result = RemoteError("unavailable", str(error))
+        peer.send_reply(frame, result)
+
     async def _handle_frame(self, peer: Peer, frame: Frame) -> bytes:
         if frame.method == "identify":
             self._members[peer] = _RelayedMember(msgspec.msgpack.decode(frame.body, type=str))
+            peer.on_abandon = self._members[peer].abandon_call
             return b""
         if (member := self._members.get(peer)) is None:
             raise RemoteError("unregistered", f"{frame.method} came before identify")
         if frame.method == "heartbeat":
             heartbeat = msgspec.msgpack.decode(frame.body, type=Heartbeat)
             return msgspec.msgpack.encode(await self._answer_heartbeat(member, heartbeat))
-        if frame.version == 0:
-            try:
-                return await self._connection.call_registry(frame.method, frame.body)
-            except RegistrationRefusedError as error:
-                raise RemoteError("refused", str(error)) from None
-        upstream = await self._connection.get_peer()
-        self._connection.select_sender(upstream, member.incarnation)
-        return await upstream.call(
-            frame.method, frame.body, version=frame.version, timeout_s=CALL_TIMEOUT_S
-        )
+        try:
+            return await self._connection.call_registry(frame.method, frame.body)
+        except RegistrationRefusedError as error:
+            raise RemoteError("refused", str(error)) from None
 
     async def _answer_heartbeat(
         self, member: _RelayedMember, heartbeat: Heartbeat
