@@ -5,8 +5,12 @@
 upgrade  a handoff upgrade to the next of --releases, from `apply` until it is finalized
 loss     the power loss of a control node that does not have the database primary
 failover the power loss of the one that has it
-ledger   migrations through the driver, each source host's guests in one reservation, two at a time
-burst    the same, eight at a time
+ledger   migrations through the driver, 100 at a time
+burst    the same, 400 at a time
+exchange the same, and each first exchanges its reservation
+creates  1,000 creates within a second, until the last one runs
+overload five times the API's peak rate, and the recovery from it
+delay    adds a round trip of 3 ms between all nodes, for the operations after it
 stall    all conductors' processes are stopped for 10 s; then the time until no host is unreachable
 snapshot a transaction holds a snapshot for a minute; then the size and speed of the member status
 
@@ -20,33 +24,25 @@ import collections
 import contextlib
 import json
 import os
-import random
 import re
 import signal
 import tempfile
 import time
 import tomllib
-import uuid
 from pathlib import Path
 
-from msgspec.structs import replace
-
+from benchmarks import ledger_load
 from benchmarks.hollow_load import run_load, summarize_samples
-from hitless.node.certificates.issuance import issue_certificate, write_credential
-from hitless.orchestrator.driver import Move
+from benchmarks.link_delay import add_link_delay
+from benchmarks.overload import run_overload
 from hitless.orchestrator.model import records
-from hitless.rpc.tls import ORCHESTRATOR_ROLE
 from hitless.server.api.messages import ApplyRequest
 from hitless_cloud.compat.release_names import NAMES_SQL
-from hitless_cloud.driver.config import BuiltinConfig
-from hitless_cloud.driver.driver import BuiltinDriver
-from hitless_cloud.services.limits import MAX_CLAIM_COUNT_PER_HOST
-from hitless_cloud.services.store.ledger import Capacity
 from hitless_lab.clients import create_operator_client
 from hitless_lab.hollow.fleet import open_base_lab, open_hollow_lab
 from hitless_lab.launcher.control import ControlRequest, send_request
 from hitless_lab.launcher.credentials import load_credentials
-from hitless_lab.launcher.lifecycle import CREDENTIALS_FILE, LaunchOptions, resolve_machines
+from hitless_lab.launcher.lifecycle import LaunchOptions, resolve_machines
 from hitless_lab.launcher.logs import summarize_logs
 from hitless_lab.scenario import convert_scenario
 
@@ -64,8 +60,6 @@ SNAPSHOT_DURATION_S = 60
 HEARTBEAT_BYTES_SQL = """
 SELECT sum(pg_total_relation_size(oid)) FROM pg_class
 WHERE relname IN ('heartbeats', 'heartbeat_sessions', 'session_members')"""
-LEDGER_DURATION_S = 20
-LEDGER_SOURCE_COUNT = 400
 
 
 def load_scaled_scenario(host_count, requests_per_s, releases=("1", "2")):
@@ -253,84 +247,6 @@ async def hold_snapshot(lab, database):
     return {"heartbeat_mib": [before[0], after[0]], "member_query_ms": [before[1], after[1]]}
 
 
-def plan_moves(hosts):
-    """Return a reservation for each source. One guest of a group moves, so any order is valid."""
-    random.shuffle(hosts)
-    source_count = min(LEDGER_SOURCE_COUNT, len(hosts) // 10)
-    # Creates take the tightest fit, and would invalidate a plan that fills a host.
-    free_slots = {host.name: MAX_CLAIM_COUNT_PER_HOST - len(host.guests) for host in hosts}
-    capacity = Capacity(
-        [replace(host, memory_mib=host.memory_mib - 4) for host in hosts], free_slots
-    )
-    names = [host.name for host in hosts[source_count:]]
-    group_ids = set()
-    for source in hosts[:source_count]:
-        moves = []
-        for guest in source.guests:
-            if guest.group_id not in group_ids and (
-                destination := capacity.claim_best_host(guest, random.sample(names, 10))
-            ):
-                moves.append(Move(str(uuid.uuid4()), guest.guest_id, source.name, destination))
-                group_ids.update(filter(None, [guest.group_id]))
-        yield moves
-
-
-async def run_migrations(lab, database, count_per_source=2):
-    directory = Path(lab.directory)
-    authority = load_credentials(directory / CREDENTIALS_FILE).authority
-    credential = issue_certificate(authority, "benchmark", ORCHESTRATOR_ROLE, [])
-    tls = write_credential(directory / "benchmark", "driver", credential, authority.certificate)
-    driver = BuiltinDriver(BuiltinConfig("builtin", lab.database, lab.api_url), None, tls)
-    await driver.fence(await database.fetch_value("SELECT epoch FROM leader_fence"))
-    hosts = list((await driver.list_hosts({})).values())
-    reservations = iter(await asyncio.to_thread(list, plan_moves(hosts)))
-    waiters, completed, counts = {}, [], collections.Counter()
-
-    async def retry_call(function, *arguments, **keywords):
-        while True:
-            try:
-                return await function(*arguments, **keywords)
-            except ConnectionError:
-                counts["retry_count"] += 1
-
-    async def migrate_guests(moves):
-        for move in moves:
-            waiters[move.migration_id] = finished = asyncio.Event()
-            await retry_call(driver.start_migration, move.migration_id, 100, 0)
-            await finished.wait()
-            completed.append(move)
-
-    async def drain_hosts():
-        for moves in reservations:
-            if not await retry_call(driver.reserve, moves, cordon=None, owner="benchmark"):
-                counts["refusal_count"] += 1  # A create has taken a destination's memory.
-                continue
-            remaining = iter(moves)
-            await asyncio.gather(*(migrate_guests(remaining) for _ in range(count_per_source)))
-
-    started_at, limit = time.monotonic(), lab.scenario.upgrade.max_hosts_in_maintenance
-    drains = asyncio.gather(*(drain_hosts() for _ in range(limit)))
-    while not drains.done() and time.monotonic() < started_at + LEDGER_DURATION_S:
-        await asyncio.sleep(0.02)
-        for migration in await retry_call(driver.list_migrations, list(waiters)):
-            if migration.state == "completed":
-                waiters.pop(migration.move.migration_id).set()
-    duration_s = time.monotonic() - started_at
-    drains.cancel()
-    with contextlib.suppress(asyncio.CancelledError):
-        await drains
-    await driver.close()
-    sql = "SELECT id::text, host FROM guests JOIN routes USING (address, host) WHERE id = ANY ($1)"
-    expected = {move.guest_id: move.destination for move in completed}
-    if dict(await database.fetch(sql, list(expected))) != expected:
-        raise RuntimeError("a migrated guest or its route is not at the destination")
-    return {"migrations_per_s": round(len(completed) / duration_s, 1), **counts}
-
-
-async def run_many_migrations(lab, database):
-    return await run_migrations(lab, database, count_per_source=8)
-
-
 async def serve_machine(scenario, options):
     """Run this machine's nodes until the deadline or SIGINT, and print their CPU use."""
     async with open_base_lab(scenario, options) as lab:
@@ -359,8 +275,12 @@ if __name__ == "__main__":
         "upgrade": run_upgrade,
         "loss": power_off_control_node,
         "failover": power_off_primary,
-        "ledger": run_migrations,
-        "burst": run_many_migrations,
+        "ledger": ledger_load.run_migrations,
+        "burst": ledger_load.run_many_migrations,
+        "exchange": ledger_load.run_exchanged_migrations,
+        "creates": ledger_load.run_creates,
+        "overload": run_overload,
+        "delay": add_link_delay,
         "stall": stall_conductors,
         "snapshot": hold_snapshot,
     }

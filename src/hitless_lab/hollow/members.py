@@ -91,6 +91,10 @@ class HollowMember:
         state = await self.link.call(messages.WatchPorts(self._revision))
         if state.revision > self._revision:
             revisions = {(port.guest_id, port.rules_revision) for port in state.ports}
-            if changed := dict(revisions - self._rules_revisions):
+            # Like a real agent, since an incoming port may belong to a new migration.
+            incoming = {
+                (port.guest_id, port.rules_revision) for port in state.ports if port.incoming
+            }
+            if changed := dict(revisions - self._rules_revisions | incoming):
                 await self.link.call(messages.ReportPorts(changed))
             self._revision, self._rules_revisions = state.revision, revisions
