@@ -13,6 +13,7 @@ from hitless_cloud.compat.registry import Registry
 from hitless_cloud.services.conductor import closing, heartbeat_pacing, reachability
 from hitless_cloud.services.conductor.service import Conductor
 from hitless_cloud.services.messages import WatchHost, WatchRoutes
+from hitless_cloud.services.route_pages import fetch_routes
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import desired_state, fleet_view, operations, scheduling
 from hitless_cloud.services.store.transactions import DESIRED_STATE_CHANNEL
@@ -192,15 +193,20 @@ async def test_conductor_extends_only_while_handshakes_are_queued(cloud, monkeyp
 
 
 @pytest.mark.parametrize("guest_count", [2, 3, 4, 5])
-async def test_routes_are_complete_across_pages(cloud, monkeypatch, guest_count):
+@pytest.mark.parametrize("release", [1, 5])
+async def test_routes_are_complete_across_pages(create_cloud, monkeypatch, guest_count, release):
+    cloud = await create_cloud(release)
     monkeypatch.setattr(desired_state, "ROUTE_PAGE_SIZE", 2)
-    host = await cloud.add_node("host")
+    host = await cloud.add_node("host", release=release)
     await cloud.run_server(host)
     known = await desired_state.load_route_state(cloud.database, "network", -1)
     servers = [await cloud.create_server() for _ in range(guest_count)]
     await cloud.schedule_guests()
-    network = await cloud.add_node("network", "network")
-    state = await network.call(WatchRoutes(known.revision))
+    network = await cloud.add_node("network", "network", release=release)
+    first_page = await network.call(WatchRoutes(known.revision, accepts_pages=True))
+    assert len(first_page.routes) == (2 if release == 5 else guest_count)
+    state = await fetch_routes(network, known.revision)
+    assert (state.revision, state.gateways) == (first_page.revision, first_page.gateways)
     assert [route.address for route in state.routes] == [server["address"] for server in servers]
     assert {route.tunnel_address for route in state.routes} == {"10.2.0.1"}
 

@@ -198,11 +198,14 @@ class RouteState(Strict, frozen=True):
     routes: tuple[Route, ...]
     draining: bool = False  # This network node must withdraw its health addresses.
     gateways: tuple[Gateway, ...] = ()  # Every network node, at any revision.
+    has_more: bool = False  # `routes` is a page in address order, and another follows.
 
 
 class WatchRoutes(Request[RouteState], frozen=True):
     reply_type = RouteState
     after_revision: int
+    accepts_pages: bool = False  # Before version 5 a reply is complete regardless.
+    after_address: str = ""  # The last one of the previous page. Such a request does not wait.
 
 
 class ReportRoutes(Request[Acknowledgement], frozen=True):

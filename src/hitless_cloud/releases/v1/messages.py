@@ -2,6 +2,7 @@
 
 ReportGuests has only a list of GuestReports. Anything else that it carries has the same form,
 with a reserved `migration_id` and its content in `detail`. A conductor reads one kind per request.
+WatchRoutes and RouteState have no pages.
 """
 
 import uuid
@@ -29,6 +30,17 @@ _EVENT_KINDS = {reserved_id: kind for kind, (_, reserved_id) in _EVENT_FORMS.ite
 class ReportGuests(Strict, frozen=True):
     guests: tuple[GuestReport, ...]
     erased_volume_ids: tuple[str, ...] = ()
+
+
+class WatchRoutes(Strict, frozen=True):
+    after_revision: int
+
+
+class RouteState(Strict, frozen=True):
+    revision: int
+    routes: tuple[neutral.Route, ...]
+    draining: bool = False
+    gateways: tuple[neutral.Gateway, ...] = ()
 
 
 def _build_report(guest_id: str, state: _State, reserved_id: str, detail: str = "") -> GuestReport:
@@ -84,7 +96,33 @@ def _decode_guests(report: ReportGuests) -> neutral.ReportGuests:
     )
 
 
+def _encode_watch(request: neutral.WatchRoutes) -> WatchRoutes:
+    if request.after_address:
+        raise ValueError(f"versions 1 to 4 have no page after_address={request.after_address!r}")
+    return WatchRoutes(request.after_revision)
+
+
+def _decode_watch(request: WatchRoutes) -> neutral.WatchRoutes:
+    return neutral.WatchRoutes(request.after_revision)
+
+
+def check_routes_complete(state: neutral.RouteState) -> None:
+    if state.has_more:
+        raise ValueError("versions 1 to 4 have no RouteState with has_more=True")
+
+
+def _encode_routes(state: neutral.RouteState) -> RouteState:
+    check_routes_complete(state)
+    return RouteState(state.revision, state.routes, state.draining, state.gateways)
+
+
+def _decode_routes(state: RouteState) -> neutral.RouteState:
+    return neutral.RouteState(state.revision, state.routes, state.draining, state.gateways)
+
+
 FORMATS: Formats = {
+    neutral.WatchRoutes: Format(WatchRoutes, _encode_watch, _decode_watch),
+    neutral.RouteState: Format(RouteState, _encode_routes, _decode_routes),
     HostHeartbeat: ABSENT,
     HostHeartbeatReply: ABSENT,
     neutral.ReportGuests: Format(ReportGuests, _encode_guests, _decode_guests),

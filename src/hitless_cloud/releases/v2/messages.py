@@ -7,6 +7,7 @@ nested   SecurityRule has one port range, which is absent for ICMP
 
 import socket
 import struct
+from collections.abc import Iterable
 from typing import Literal
 
 from hitless.protocol.configuration import Strict
@@ -65,25 +66,33 @@ def _decode_report(report: ReportPorts) -> neutral.ReportPorts:
     return neutral.ReportPorts({entry.guest_id: entry.rules_revision for entry in report.applied})
 
 
-def _encode_routes(state: neutral.RouteState) -> RouteState:
-    packed_routes = b"".join(
+def pack_routes(routes: Iterable[neutral.Route]) -> bytes:
+    return b"".join(
         socket.inet_aton(address)
-        for route in state.routes
+        for route in routes
         for address in (route.address, route.floating_address, route.tunnel_address or _NO_TUNNEL)
     )
-    return RouteState(state.revision, packed_routes, state.draining, state.gateways)
 
 
-def _decode_routes(state: RouteState) -> neutral.RouteState:
-    if len(state.packed_routes) % _ROUTE.size:
-        byte_count = len(state.packed_routes)
+def unpack_routes(packed_routes: bytes) -> tuple[neutral.Route, ...]:
+    if (byte_count := len(packed_routes)) % _ROUTE.size:
         raise ValueError(f"packed_routes has {byte_count} bytes, not a multiple of {_ROUTE.size}")
     routes = []
-    for fields in _ROUTE.iter_unpack(state.packed_routes):
+    for fields in _ROUTE.iter_unpack(packed_routes):
         address, floating_address, tunnel_address = map(socket.inet_ntoa, fields)
         tunnel_address = "" if tunnel_address == _NO_TUNNEL else tunnel_address
         routes.append(neutral.Route(address, floating_address, tunnel_address))
-    return neutral.RouteState(state.revision, tuple(routes), state.draining, state.gateways)
+    return tuple(routes)
+
+
+def _encode_routes(state: neutral.RouteState) -> RouteState:
+    previous.check_routes_complete(state)
+    return RouteState(state.revision, pack_routes(state.routes), state.draining, state.gateways)
+
+
+def _decode_routes(state: RouteState) -> neutral.RouteState:
+    routes = unpack_routes(state.packed_routes)
+    return neutral.RouteState(state.revision, routes, state.draining, state.gateways)
 
 
 def _encode_rule(rule: neutral.SecurityRule) -> SecurityRule:

@@ -1,5 +1,6 @@
 """Answers the requests of `cloud.messages`. The certificate's name selects the node's data."""
 
+import ipaddress
 import weakref
 
 from hitless.database.client import Database
@@ -69,9 +70,17 @@ class AgentRequests:
 
     async def _watch_routes(self, peer: Peer, request: messages.WatchRoutes) -> RouteState:
         node, revision = _authorize_node(peer, "network"), request.after_revision
+        if request.after_address:
+            try:
+                address = str(ipaddress.IPv4Address(request.after_address))
+            except ValueError as error:
+                raise RemoteError("refused", f"invalid after_address: {error}") from None
+            return await desired_state.load_route_page(self._database, revision, address)
 
         async def load_state() -> RouteState:
-            return await desired_state.load_route_state(self._database, node, revision)
+            return await desired_state.load_route_state(
+                self._database, node, revision, accepts_pages=request.accepts_pages
+            )
 
         state = await self._tracker.watch_state(ROUTES_KEY, revision, load_state)
         return state or await load_state()  # It lists the gateways at any revision.

@@ -19,7 +19,7 @@ from hitless_cloud.compat.codec import Codec
 from hitless_cloud.linux.links import limit_address_lifetime
 from hitless_cloud.linux.netlink import RTM_DELADDR, RTM_NEWADDR, Netlink, build_address_change
 from hitless_cloud.linux.routes import DEFAULT_DESTINATION, NextHop, PolicyRule, RouteTable
-from hitless_cloud.services.messages import ReportRoutes, Route, WatchRoutes
+from hitless_cloud.services.messages import ReportRoutes, Route
 from hitless_cloud.services.network.agent import (
     GATEWAY_MAC,
     HOST_MAC,
@@ -46,6 +46,7 @@ from hitless_cloud.services.network.settings import (
     build_interface_sysctls,
 )
 from hitless_cloud.services.retry import repeat_forever
+from hitless_cloud.services.route_pages import fetch_routes
 
 HEALTH_LIFETIME_S = 6
 # Twice the time in which a host notices that a health address has appeared or disappeared.
@@ -173,7 +174,7 @@ class GatewayNetworkAgent(NetworkAgent):
         return True
 
     async def receive_state(self) -> None:
-        state = await self.link.call(WatchRoutes(-1 if self._is_provisional else self.revision))
+        state = await fetch_routes(self.link, -1 if self._is_provisional else self.revision)
         self.gateways = state.gateways or self.gateways
         if self._is_provisional and state.revision < self.revision:
             raise UnusableViewError(

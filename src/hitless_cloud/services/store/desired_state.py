@@ -189,20 +189,30 @@ async def omit_enforced_ports(
     return replace(state, ports=tuple(ports))
 
 
-async def load_route_state(database: Database, node: str, after_revision: int) -> RouteState:
+async def load_route_state(
+    database: Database, node: str, after_revision: int, *, accepts_pages: bool = False
+) -> RouteState:
     """Many routes take several statements, and may then be newer than the result's revision.
 
     Each such route has a later revision, so the next request returns it again.
     """
-    rows = await database.fetch(_ROUTE_STATE_SQL, after_revision, ROUTE_PAGE_SIZE, node)
-    state = msgspec.json.decode(rows[0][0], type=RouteState)
+    content = await database.fetch_value(_ROUTE_STATE_SQL, after_revision, ROUTE_PAGE_SIZE, node)
+    state = msgspec.json.decode(content, type=RouteState)
     if len(state.routes) < ROUTE_PAGE_SIZE:
         return state
-    routes: list[Route] = []
-    while True:
-        after_address = routes[-1].address if routes else "0.0.0.0/0"
-        rows = await database.fetch(_ROUTE_PAGE_SQL, after_revision, ROUTE_PAGE_SIZE, after_address)
-        page = msgspec.json.decode(rows[0][0], type=list[Route])
-        routes += page
-        if len(page) < ROUTE_PAGE_SIZE:
-            return replace(state, routes=tuple(routes))
+    page = await load_route_page(database, after_revision, "0.0.0.0/0")
+    routes = list(page.routes)
+    while page.has_more and not accepts_pages:
+        page = await load_route_page(database, after_revision, routes[-1].address)
+        routes += page.routes
+    return replace(state, routes=tuple(routes), has_more=page.has_more)
+
+
+async def load_route_page(
+    database: Database, after_revision: int, after_address: str
+) -> RouteState:
+    content = await database.fetch_value(
+        _ROUTE_PAGE_SQL, after_revision, ROUTE_PAGE_SIZE, after_address
+    )
+    routes = msgspec.json.decode(content, type=tuple[Route, ...])
+    return RouteState(after_revision, routes, has_more=len(routes) == ROUTE_PAGE_SIZE)
