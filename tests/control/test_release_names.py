@@ -19,7 +19,7 @@ REBUILD = "build it with `hitless release build 2 --name"
 @pytest.fixture(scope="module")
 def released_files():
     content = build_released_bundles(COMMIT, {2: None}, KEYS.private)[2]
-    return open_bundle(content, KEYS.public).files
+    return dict(open_bundle(content, KEYS.public).files)
 
 
 async def test_patch_release_is_activated_only_when_every_member_runs_it(

@@ -143,7 +143,7 @@ def test_every_process_follows_a_new_authority_without_a_restart(cloud, tmp_path
 
 def test_uploaded_bundle_outlives_the_leader(cloud, tmp_path):
     keys = cloud.credentials.release_keys
-    files = open_bundle(cloud.bundle, keys.public).files
+    files = dict(open_bundle(cloud.bundle, keys.public).files)
     (path := tmp_path / "2.bundle").write_bytes(pack_bundle(files | {"a": b""}, keys.private))
     assert "delete that file" in cloud.run_hitless("release", "upload", path, expected_code=1)
     cloud.write_bundle(None)

@@ -71,7 +71,7 @@ def test_finalize_keeps_rollback_possible_while_a_view_blocks_the_contract(lab):
 @pytest.mark.parametrize("name", ["2.1", "3"])
 def test_check_refuses_a_renamed_version_1_manifest(lab, name):
     path = Path(lab.description.bundle_directory, "2.bundle")
-    files = load_bundle(path, lab.description.release_key).files
+    files = dict(load_bundle(path, lab.description.release_key).files)
     manifest = msgspec.toml.decode(files[MANIFEST_PATH])
     manifest.pop("cloud_format_version", None)
     manifest |= {"format_version": 1, "release": name, "upgrades_from": ["2"], "schema_steps": []}
