@@ -14,6 +14,11 @@ for 9,000 servers.
 **Cost.** One Placement request for each host in such a load; not measured at scale. During continuous polling, a
 change can go unseen for 30 s.
 
+**Later change.** That cost was hidden by a test that raised the idle limit to 60 s. A refresh now lists only the servers' IDs
+(`GET /servers`, one request for 1,000) and drops the missing ones from the cache. A provider with such a consumer is then read
+again by the ordinary rule, and no other is. At 2,000 hosts and 60,000 servers that is 60 requests in place of 2,000, by count;
+it was tested against the mock of Nova only, and the listing's time on a real Nova is not measured.
+
 **Test.** `tests/drivers/test_openstack_current_state.py`.
 
 **Reruns.** None on the real lab.

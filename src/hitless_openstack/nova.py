@@ -71,6 +71,10 @@ class Server(msgspec.Struct):
         return self.status == "DELETED" or self.task_state == "deleting"
 
 
+class _Reference(msgspec.Struct, frozen=True):
+    id: str
+
+
 class ServerGroup(msgspec.Struct):
     id: str
     policy: str
@@ -147,6 +151,11 @@ class Nova:
         return await self._list(
             "/servers/detail", "servers", Server, {"all_tenants": "1"} | filters
         )
+
+    async def list_server_ids(self) -> set[str]:
+        """Like `list_servers`, without the details, which take most of a listing's time."""
+        servers = await self._list("/servers", "servers", _Reference, {"all_tenants": "1"})
+        return {server.id for server in servers}
 
     async def find_last_change(self) -> datetime.datetime | None:
         order = {"all_tenants": "1", "sort_key": "updated_at", "sort_dir": "desc", "limit": "1"}

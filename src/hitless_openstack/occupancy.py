@@ -57,16 +57,14 @@ class Occupancies:
         if len(hosts) == 1:
             servers = await self._cache.list_host_servers(*hosts)
         else:
-            servers = await self._cache.list_all_servers()
+            servers = await self._cache.list_all_servers(is_refresh=is_refresh)
         listed_ids: dict[str, set[str]] = {host: set() for host in hosts}
         for server in servers.values():
             if server.host in listed_ids:
                 listed_ids[server.host].add(server.id)
         reserved = self._store.state.list_moves("reserved")
         reservation_ids = {get_reservation_id(move) for move in reserved}
-        providers = await self._providers.load_providers(
-            listed_ids, reservation_ids, is_refresh=is_refresh
-        )
+        providers = await self._providers.load_providers(listed_ids, reservation_ids)
         unlisted_ids = {
             host: provider.consumer_ids - listed_ids[host] - reservation_ids
             for host, provider in providers.items()

@@ -33,16 +33,15 @@ class Providers:
         return frozenset(host for host, key in self._ids.items() if key not in provider_ids)
 
     async def load_providers(
-        self, server_ids: Mapping[str, Set[str]], reservation_ids: Set[str], *, is_refresh: bool
+        self, server_ids: Mapping[str, Set[str]], reservation_ids: Set[str]
     ) -> dict[str, Provider]:
         """Return the provider of each host in `server_ids`, which has its listed servers.
 
         A new allocation raises the provider's generation, and a deleted one does not. So a cached
         provider is current if it has the same generation, and each of its consumers is known.
-        That misses a consumer whose server is stale too, which only `is_refresh` finds.
         """
         ids = {host: await self.get_id(host) for host in server_ids}
-        uses_cache = len(ids) > 1 and not is_refresh
+        uses_cache = len(ids) > 1
         generations = await self._nova.list_provider_generations() if uses_cache else {}
 
         async def load_provider(host: str) -> Provider:

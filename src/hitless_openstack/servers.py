@@ -18,8 +18,12 @@ class ServerCache:
         self._last_change: datetime.datetime | None = None
         self._lock = asyncio.Lock()
 
-    async def list_all_servers(self) -> dict[str, Server]:
+    async def list_all_servers(self, *, is_refresh: bool = False) -> dict[str, Server]:
+        """With `is_refresh`, also drop the archived servers, which no listing of changes has."""
         async with self._lock:
+            if is_refresh and self._servers:
+                for server_id in set(self._servers) - await self._nova.list_server_ids():
+                    self.remove_server(server_id)
             filters = {}
             if self._last_change:
                 filters["changes-since"] = (self._last_change - _CHANGE_OVERLAP).isoformat()

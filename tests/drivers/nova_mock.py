@@ -175,6 +175,9 @@ class NovaMock:
                 return {"services": [] if is_omitted and microversion < (2, 69) else services}
             case "GET", "servers", "detail":
                 return {"servers": [] if is_omitted else self._list_servers(query)}
+            case ["GET", "servers"]:
+                listed = (item for item in self.servers.values() if item.status != "SOFT_DELETED")
+                return {"servers": [] if is_omitted else [{"id": item.id} for item in listed]}
             case "GET", "os-migrations":
                 return {"migrations": [] if is_omitted else self._list_migration_records(**query)}
             case "GET", "os-aggregates":

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import time
 import types
 import uuid
 
@@ -150,14 +151,20 @@ async def test_omitted_cell_is_not_fetched_server_by_server(nova, driver):
     assert len(nova.requests) < 150
 
 
-async def test_unchanged_hosts_cost_no_request_of_their_own(nova, driver, monkeypatch):
-    monkeypatch.setattr(cache_expiry, "MAX_IDLE_S", 60)
+REFRESH_REQUESTS = {"GET /servers", "GET /os-server-groups"}
+
+
+@pytest.mark.parametrize("idle_s", [0, cache_expiry.MAX_IDLE_S + 0.1])
+async def test_unchanged_hosts_cost_no_request_of_their_own(nova, driver, idle_s):
     nova.add_server("a")
     revisions = {name: host.revision for name, host in (await driver.list_hosts({})).items()}
+    await asyncio.sleep(idle_s)
     nova.requests.clear()
     assert await driver.list_hosts(revisions) == {}
     listings = ["os-services", *["servers/detail"] * 2, "resource_providers", "os-aggregates"]
-    assert nova.requests == [f"GET /{path}" for path in listings]
+    requests = [item for item in nova.requests if item not in REFRESH_REQUESTS]
+    assert requests == [f"GET /{path}" for path in listings]
+    assert len(nova.requests) <= len(listings) + 3  # The groups take two pages.
 
 
 @pytest.mark.parametrize("path", ["/servers/detail", "/os-migrations"])
@@ -432,16 +439,17 @@ async def test_unpin_returns_after_each_group_of_hosts(agents, driver):
     assert agents.unpinned == list(HOSTS)
 
 
-async def test_later_listings_fetch_only_the_changed_servers(nova, new_driver, monkeypatch):
-    monkeypatch.setattr(cache_expiry, "MAX_IDLE_S", 60)
+async def test_later_listings_fetch_only_the_changed_servers(nova, new_driver):
     servers = [nova.add_server(host) for host in HOSTS * 5]
+    loaded_after = time.monotonic()
     await new_driver.list_hosts({})
     nova.listed_server_count, nova.requests = 0, []
     servers[0].status = "SUSPENDED"
     guests = (await new_driver.list_hosts({}))["a"].guests
     assert [guest.guest_id for guest in guests if not guest.migratable] == [servers[0].id]
     assert nova.listed_server_count == 3  # The latest change twice, and the one before it.
-    assert "GET /os-server-groups" not in nova.requests
+    may_have_expired = time.monotonic() - loaded_after > cache_expiry.MAX_IDLE_S
+    assert may_have_expired or REFRESH_REQUESTS.isdisjoint(nova.requests)
 
 
 async def test_stopped_server_moves_cold_and_stays_stopped(nova, driver):
