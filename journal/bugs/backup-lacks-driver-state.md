@@ -14,7 +14,7 @@
 - **Upgrades that 0.2.0 ran:** They left no copy. A leader whose journal has a finished operation since its last outdated
   state now saves a copy on each node that lacks one or has an older one, within a minute. It does not during a
   self-upgrade, whose rollback would leave copies that 0.2.0 does not maintain.
-- **Still open:** The database may be lost before that. No fix is possible then: 0.2.0's step logs on the nodes have random IDs and
+- **Open until 0.3.0:** The database may be lost before that. No fix is possible then: 0.2.0's step logs on the nodes have random IDs and
   outcomes, without the names of the steps. Recovery infers the expansions from switched nodes, refuses a rollback if every
   node runs the new release, and says so in its pause. It cannot see an upgrade that had only expanded the schema.
   `test_without_replicas_no_step_is_repeated` is expected to fail.
@@ -24,3 +24,8 @@
 - **Rejected:** Marking unknown steps as done: a contract after a skipped `migrate` loses data. Tombstones in the nodes'
   step logs as markers: they need no new method, but carry no data, and the log keeps only 1,000 steps. Comparing a
   replica's revision with an outdated document's: registering the inventory raises the latter.
+
+## Since 0.3.0
+
+[Headers on the nodes](../design/recovery.md) replace the mechanisms above. They are written from the journal, whichever version ran the
+upgrade. If no node has one, the leader refuses to go on instead of repeating steps (`test_without_headers_no_step_is_repeated`).

@@ -71,7 +71,13 @@ A model-run test of the operator's tools found two more ways (tools4/01, 03), an
 | A fleet with an ID took a foreign replica if its own node agents started late. | Only nodes that answered counted for its ID. | Silent ones count too. | `test_silent_node_counts_against_the_replica_of_another_fleet` |
 | A `rollback` on an old disk, while every node was silent, later undid a finalized expansion. | Lowering the cap created an ID and a revision, which hid the true replicas. | Until it has read one replica of its own, or every node, a leader saves one only for a command, and compares again before that. | `test_rollback_without_any_node_hides_no_old_disk` |
 
-**Still open.** A fleet with a new database takes the state of a moved node that is in its first inventory
+**Open until 0.3.0.** A fleet with a new database takes the state of a moved node that is in its first inventory
 (`test_new_fleet_ignores_the_replica_of_another`). The database and every node are then exactly as after the other fleet has lost its
 database and its other nodes, so only the operator could decide. So can moved nodes that outnumber those of a fleet without an upgrade. By reading, fleets that share an ID, because one was built from the other's backup, take each
 other's replicas, and an old disk loses a later cordon of a node whose entry in the inventory has changed since.
+
+## Since 0.3.0
+
+[Headers on the nodes](../design/recovery.md) replace the mechanisms above. An empty journal takes a fleet's ID only if every node that
+answers has it, and otherwise pauses (`test_new_fleet_takes_the_release_of_another_only_from_the_operator`). A journal with an ID ignores
+other fleets' headers. An old disk of the database is now recognized with every driver.

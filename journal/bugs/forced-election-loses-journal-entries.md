@@ -28,7 +28,7 @@ now names the first cause of the latest recorded pause (`test_pause_after_a_rest
 **Wrong guess.** A model-run test of this fix saw a window of 2 hours become one of 8. Keeping the window's end in the adopted upgrade changed
 nothing, and was undone: every `resume` without `--window` opens a new window, as documented.
 
-**Still open.** A host that was in maintenance is installed and rebooted again, while it is empty, even if no entry was lost. The
+**Open until 0.3.0.** A host that was in maintenance is installed and rebooted again, while it is empty, even if no entry was lost. The
 leader cannot tell an intact journal from one that lacks a later `undo` of that host, and a repeat is safe in both.
 
 **Attempt.** Recording the reboot as done if the host runs the new release, and repeating only `install` and `verify`, saved the second
@@ -38,3 +38,8 @@ that has yet to take the host down, which a node's status does not show. The hos
 **Tests.** `test_forced_election_counts_as_a_restore` and `test_ordinary_elections_never_add_up_to_a_restore` in
 `tests/server/test_store.py`, and `test_rollback_that_the_registry_has_lost_too_ends_by_itself` in
 `tests/orchestrator/test_recovery.py`.
+
+## Since 0.3.0
+
+[Headers on the nodes](../design/recovery.md) replace the mechanisms above. A host stores each reboot step before it runs, so the adopted
+maintenance joins the same step, and a lost `undo` would show.

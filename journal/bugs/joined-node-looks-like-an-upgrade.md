@@ -1,4 +1,4 @@
-# A node that joined with a later release looked like a lost upgrade (partly open)
+# A node that joined with a later release looked like a lost upgrade
 
 **Found by** a model-run test of the static driver's replicas (a lead of fixes-11, seen three times).
 
@@ -16,5 +16,9 @@ pause. The static driver still recognizes that disk by its replicas.
 **Tests.** `test_node_that_joins_with_a_later_release_is_no_lost_upgrade`, and `test_upgrade_that_an_old_disk_of_the_journal_lacks_is_adopted`
 for the opposite.
 
-**Still open.** A journal without any upgrade is the same as an empty database that has replaced a lost one, in which a single node on
+**Open until 0.3.0.** A journal without any upgrade is the same as an empty database that has replaced a lost one, in which a single node on
 a later release is the canary of a lost upgrade. It must pause (`test_node_that_joins_before_the_first_upgrade_is_no_lost_upgrade`).
+
+## Since 0.3.0
+
+[Headers on the nodes](../design/recovery.md) replace the mechanisms above. An upgrade is adopted only from a header, never from a node's release.

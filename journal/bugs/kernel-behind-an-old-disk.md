@@ -1,4 +1,4 @@
-# A rollback left the new kernel on a host with an old disk (partly open)
+# A rollback left the new kernel on a host with an old disk
 
 **Found by** the seeded model test, in seeds 32 and 36 of 50 that shuffle every kind of event.
 
@@ -18,7 +18,7 @@ that lack the bundle, which the upgrade stages first
 **Undone.** It also ran on a role's last host with the old release. A test of that (fixes-12/02) had such a `verify`, and the rollback
 ran `undo` on an untouched host (`test_untouched_host_whose_verify_passes_is_not_undone_after_a_restore`).
 
-**Still open.** An old disk that has the bundle looks like any host that waits
+**Open until 0.3.0.** An old disk that has the bundle looks like any host that waits
 (`test_rollback_after_a_restore_undoes_the_kernels_of_old_disks_that_have_the_bundle`). So does a role's only node.
 
 **Cost.** One request for each deferred host in such a recovery. If `verify` passes before the install, a rollback after a restore
@@ -26,3 +26,9 @@ also undoes and reboots a host that has yet to get the bundle, unless the backup
 
 **Also seen.** In seed 39, a removed host returned with a replaced release that the restored journal no longer knew. The upgrade
 pauses, names it and advises `node switch`, which the test's remedies lack.
+
+## Since 0.3.0
+
+[Headers on the nodes](../design/recovery.md) replace the mechanisms above. An old disk loses the node's own header too, so each header
+names the three nodes whose install started before it. No `verify` is needed. A rollback can still miss a kernel if the journal and the disks of
+four consecutive nodes are lost together.

@@ -23,7 +23,6 @@ from hitless.orchestrator.driver import (
     Migration,
     Move,
     Node,
-    RecoveredState,
     RemovedNode,
     Sample,
     SchemaProgress,
@@ -198,15 +197,24 @@ class OpenStackDriver:
         generation = self._store.state.attempts.get(_GENERATION_KEY)
         return f"{key}/{generation}" if generation else key
 
-    async def recover_state(self, *, is_outdated: bool) -> RecoveredState:
+    async def restore_version(self, version: CloudVersion | None) -> None:
         """An outdated count names an earlier run, whose outcome a node would only report again.
 
         That is right for a contract step. Any other is idempotent, and has to run.
         """
-        if is_outdated:
-            async with self._store.edit() as state:
-                state.attempts[_GENERATION_KEY] = time.time_ns() // 1000
-        return RecoveredState(is_complete=not is_outdated)
+        async with self._store.edit() as state:
+            state.attempts[_GENERATION_KEY] = time.time_ns() // 1000
+            state.version = version or state.version
+
+    def get_saved_cordons(self, node: str) -> frozenset[str]:
+        return frozenset(self._store.state.cordons.get(node, ())) - {_UNPIN_OWNER}
+
+    async def restore_cordons(self, owners: Mapping[str, frozenset[str]]) -> None:
+        async with self._store.edit() as state:
+            for node in filter(self._hosts.is_host, owners):
+                kept = {_UNPIN_OWNER}.intersection(state.cordons.pop(node, ()))
+                if names := sorted(owners[node] | kept):
+                    state.cordons[node] = names
 
     async def cordon(self, node: str, owner: str) -> None:
         if self._hosts.is_host(node):

@@ -46,6 +46,7 @@ async def start_orchestrator(fleet, database_config):
             bundles=fleet.bundles,
             create_drain_planner=create_planner,
         )
+        fleet.schema_table = orchestrator.recovery
         stack.push_async_callback(stop_task, asyncio.create_task(orchestrator.run()))
         await orchestrator.wait_until_ready()
         return orchestrator

@@ -26,6 +26,19 @@ class NodeRouter:
         return lambda node, *arguments: getattr(self._clients[node], method)(node, *arguments)
 
 
+class MemorySchemaTable:
+    is_writable, runs = True, None
+
+    def list_runs(self):
+        return self.runs
+
+    async def save_runs(self, runs):
+        self.runs = runs
+
+    async def publish_runs(self):
+        pass
+
+
 class StaticFleet:
     """Also the conformance suite's harness."""
 
@@ -41,6 +54,7 @@ class StaticFleet:
         }
         self.agents = {}
         self.bundles = {}
+        self.schema_table = MemorySchemaTable()  # Without an orchestrator.
         self.operation_releases = ("1", "2")
         self.database_config = database_config
         self._stopped_names = set()
@@ -103,7 +117,12 @@ class StaticFleet:
     async def create_driver(self, epoch):
         nodes, tls = NodeRouter(self.agents, epoch), self.agents[self.node].config.tls
         context = DriverContext(
-            nodes, self.get_bundle, self.database_config, tls, lambda: self.operation_releases
+            nodes,
+            self.get_bundle,
+            self.database_config,
+            tls,
+            lambda: self.operation_releases,
+            lambda: self.schema_table,
         )
         return load_driver_factory(self.driver_table)(context)
 

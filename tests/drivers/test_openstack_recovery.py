@@ -22,6 +22,6 @@ async def test_backfill_runs_although_the_state_lacks_its_earlier_run(database_c
             async with driver._store.edit() as state:
                 state.attempts.clear()
             await harness.write_old_row()
-            assert not (await driver.recover_state(is_outdated=True)).is_complete
+            await driver.restore_version(None)
             await driver.advance_schema_step(harness.bundle, step)
             assert await harness.count_old_rows() == 0

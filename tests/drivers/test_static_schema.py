@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from hitless.drivers.static.state import SchemaAttempt
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model.policy import Policy
+from hitless.protocol.stored_attempts import SchemaAttempt
 from tests.drivers.test_static import POLICY, wait_for_state
 from tests.support.waiting import wait_until
 
@@ -123,6 +123,7 @@ async def test_attempt_of_an_earlier_version_counts_for_its_own_release(
         await elect_leader(),
         SchemaAttempt("expand", "node-0", "static-0", "succeeded"),
     )
+    fleet.operation_releases = ()
     async with driver._store.edit() as state:
         state.schema_attempts = {"2": {"expand": attempt}}
     await advance_step(driver, fleet.add_bundle(release), "expand")

@@ -324,7 +324,7 @@ async def test_apply_refuses_a_blocked_or_stale_plan_without_a_record():
         cloud.world.add_host(added, "1")
         with pytest.raises(RefusedError, match="stale"):
             await cloud.orchestrator.apply("2", Policy(), actor=ACTOR, fingerprint=plan.fingerprint)
-        assert cloud.world.journal == []
+        assert [type(entry.record) for entry in cloud.world.journal] == [records.FleetRegistered]
 
 
 @on_virtual_loop
@@ -422,7 +422,7 @@ async def test_manual_drain_empties_the_host_and_its_cordon_outlives_an_upgrade(
         await cloud.wait_for_state("finalized")
         drained = cloud.world.ledger.hosts[host]
         assert (drained.guests, drained.cordons) == ((), ("operator",))
-        assert (cloud.world.journal[0].actor, cloud.world.journal[0].record.subject) == (
+        assert (cloud.world.journal[1].actor, cloud.world.journal[1].record.subject) == (
             ACTOR,
             host,
         )

@@ -1,5 +1,7 @@
 """While hitless is upgraded, the journal stays readable by its previous version."""
 
+import asyncio
+
 import pytest
 
 from hitless.orchestrator.model import records
@@ -46,11 +48,19 @@ async def test_typed_record_is_stored_as_version_2_under_that_limit(record, stor
 @on_virtual_loop
 async def test_new_leader_keeps_the_limit_through_a_pause_and_a_rollback():
     async with Cloud(fleet={"reboot_required_ranges": [[0, 3]]}) as cloud:
-        await cloud.orchestrator.environment.recorder.record(records.FormatLimited(2))
+        cloud.leaders.kill()  # The fleet becomes one that hitless 0.2.1 has led.
+        await asyncio.sleep(1)
+        limit = records.ManualCommand("limit journal format", "2")
+        cloud.world.journal[:] = [records.Entry(1, 0, 1, limit)]
+        for node in cloud.world.nodes.values():
+            node.header = None
         await cloud.apply()
         await cloud.wait_until(lambda: len(cloud.list_changed_hosts()) == 3)
         await cloud.orchestrator.pause(actor="operator")
         cloud.leaders.kill()
         await cloud.roll_back()
         await cloud.wait_for_state("rolled_back")
-        assert max(get_format_version(entry.record) for entry in cloud.world.journal) <= 2
+        await cloud.wait_until(lambda: all(node.header for node in cloud.world.nodes.values()))
+        *limited, last = (entry.record for entry in cloud.world.journal)
+        assert max(map(get_format_version, limited)) <= 2
+        assert isinstance(last, records.FleetRegistered)

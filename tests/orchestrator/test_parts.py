@@ -25,7 +25,7 @@ POLICY = Policy(soak_s=0)
 
 
 class MemoryJournal:
-    epoch = 1
+    epoch = 0
 
     def __init__(self):
         self.entries = []
@@ -71,9 +71,12 @@ class StaticDriver:
 
     def __getattr__(self, method):
         async def return_nothing(*arguments, **options):
-            return {"list_hosts": {}, "recover_state": None}.get(method, [])
+            return {"list_hosts": {}}.get(method, [])
 
         return return_nothing
+
+    def get_saved_cordons(self, node):
+        return None
 
     async def list_nodes(self):
         return [Node(name, "host", "") for name in NODES]
@@ -109,6 +112,7 @@ class Cloud:
 
     @contextlib.asynccontextmanager
     async def run_leader(self):
+        self.journal.epoch += 1
         leader = Orchestrator(
             clock=SystemClock(),
             journal=self.journal,

@@ -19,7 +19,6 @@ from tests.orchestrator.test_random_commands import POLICY, SAFETY_VIOLATIONS, r
 from tests.orchestrator.test_recovery import restore_journal
 from tests.orchestrator.test_release_history import bundle_store  # noqa: F401
 from tests.orchestrator.test_replacement import FIX, create_cloud
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 STEP_COUNT = 20
 COMMANDS = (
@@ -127,19 +126,19 @@ async def apply_release(cloud, release):
 
 
 def install_disk(cloud, host, disk):
-    """The disk holds the release and its bundles. The kernel stays."""
+    """The disk holds the release, its bundles and the header. The kernel stays."""
     node, world = cloud.world.nodes[host], cloud.world
     if host not in cloud.orchestrator.state.maintenances and host not in world.removed_nodes:
         world.order_checker.remove_node(host)
         world.order_checker.allow_repetition(host)
         node.release, node.staged, node.successor_release = disk[0], dict(disk[1]), ""
-        node.start_count += 1
+        node.start_count, node.header = node.start_count + 1, disk[2]
         world.update_members(node)
 
 
 def save_disks(cloud):
     nodes = cloud.world.nodes
-    return {host: (nodes[host].release, dict(nodes[host].staged)) for host in cloud.hosts}
+    return {h: (nodes[h].release, dict(nodes[h].staged), nodes[h].header) for h in cloud.hosts}
 
 
 def draw_steps(cloud, generator):
@@ -229,6 +228,7 @@ async def roll_back_with_old_disks(host_count, *, has_bundle):
     async with create_cloud([2]) as cloud:
         if has_bundle:
             await cloud.orchestrator.stage("2", actor="test")
+        await cloud.wait_until(lambda: all(node.header for node in cloud.world.nodes.values()))
         disks = save_disks(cloud)
         await cloud.apply()
         await cloud.wait_for_state("ready_to_finalize")
@@ -247,9 +247,6 @@ async def test_rollback_after_a_restore_undoes_the_kernel_of_a_host_with_an_old_
     assert await roll_back_with_old_disks(host_count, has_bundle=False) == []
 
 
-@mark_known_issue("kernel-behind-an-old-disk")
 @on_virtual_loop
 async def test_rollback_after_a_restore_undoes_the_kernels_of_old_disks_that_have_the_bundle():
-    unreported_nodes = await roll_back_with_old_disks(1, has_bundle=True)
-    with expect_known_issue():
-        assert unreported_nodes == []
+    assert await roll_back_with_old_disks(1, has_bundle=True) == []

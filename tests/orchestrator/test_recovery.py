@@ -1,16 +1,13 @@
 """The journal loses its entries in the middle of an upgrade."""
 
 import asyncio
-from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
 
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.policy import Policy
-from hitless.orchestrator.runtime.recovery import restored_reboots
 from tests.orchestrator.harness import Cloud, on_virtual_loop
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 FLEET = {"reboot_required_ranges": [[0, 3]], "reboot_required_roles": ["network"]}
 
@@ -122,7 +119,6 @@ async def test_rollback_that_the_registry_has_lost_too_ends_by_itself(is_rolled_
         assert (cloud.get_status().state, cloud.world.version.floor) == expected
 
 
-@mark_known_issue("forced-election-loses-journal-entries")
 @on_virtual_loop
 async def test_host_in_maintenance_reboots_once_if_the_restore_lost_nothing():
     async with Cloud(fleet=FLEET) as cloud:
@@ -134,8 +130,7 @@ async def test_host_in_maintenance_reboots_once_if_the_restore_lost_nothing():
         await cloud.wait_for_state("ready_to_finalize")
         actions = cloud.list_records(records.ActionStarted)
         hosts = [a.node for a in actions if a.action == "reboot" and a.node.startswith("host")]
-        with expect_known_issue():
-            assert len(hosts) == len(set(hosts))
+        assert len(hosts) == len(set(hosts))
 
 
 async def add_later_host(cloud, release):
@@ -175,18 +170,15 @@ async def test_upgrade_that_an_old_disk_of_the_journal_lacks_is_adopted():
         assert (status.blockers[0].reason, status.target_release) == ("journal_restored", "3")
 
 
-@mark_known_issue("joined-node-looks-like-an-upgrade")
 @on_virtual_loop
 async def test_node_that_joins_before_the_first_upgrade_is_no_lost_upgrade():
     async with Cloud() as cloud:
         status = await add_later_host(cloud, "2")
-    with expect_known_issue():
-        assert status.state == "idle"
+    assert status.state == "idle"
 
 
 @on_virtual_loop
-async def test_untouched_host_whose_verify_passes_is_not_undone_after_a_restore(monkeypatch):
-    monkeypatch.setattr(restored_reboots, "_has_platform", AsyncMock(return_value=True))
+async def test_untouched_host_is_not_undone_after_a_restore():
     async with Cloud(fleet={"reboot_required_ranges": [[0, 0]]}) as cloud:
         await cloud.apply(soak_s=60, canary_hosts=(cloud.hosts[5],))
         await cloud.wait_for_soak("wave:1")

@@ -366,7 +366,12 @@ async def restore_stale_driver_state(cloud, monkeypatch):
         phases.append(step.phase)
         return await advance(driver, bundle, step)
 
+    async def restore_version(driver, version):
+        cloud.world.version = version
+
     monkeypatch.setattr(SimulatedDriver, "advance_schema_step", record_phase)
+    monkeypatch.setattr(SimulatedDriver, "restore_version", restore_version)
+    monkeypatch.setattr(SimulatedDriver, "get_saved_cordons", lambda *_: frozenset())
     await asyncio.sleep(30)
     return phases
 
@@ -385,13 +390,15 @@ async def test_stale_driver_state_repeats_no_expansion_and_passes_no_contract(
         if is_finalized:
             with pytest.raises(RefusedError, match="cannot roll back"):
                 await cloud.roll_back()
-        await cloud.resume(soak_s=0)
-        await cloud.wait_for_state("ready_to_finalize")
+            assert (cloud.get_status().state, cloud.world.version.contracted) == ("idle", "2")
+        else:
+            await cloud.resume(soak_s=0)
+            await cloud.wait_for_state("ready_to_finalize")
         assert "expand" not in phases
 
 
 @on_virtual_loop
-async def test_stale_driver_state_waits_for_a_silent_node_before_it_offers_a_rollback(monkeypatch):
+async def test_stale_driver_state_of_a_silent_node_offers_no_rollback(monkeypatch):
     async with Cloud() as cloud:
         await run_upgrade(cloud, finalize=True)
         cloud.stop_component("host-3", "node_agent")
@@ -404,11 +411,9 @@ async def test_stale_driver_state_waits_for_a_silent_node_before_it_offers_a_rol
 
         monkeypatch.setattr(cloud.world, "list_members", list_stale_members)
         await restore_stale_driver_state(cloud, monkeypatch)
-        assert (cloud.get_status().state, cloud.get_status().can_roll_back) == ("paused", False)
-        monkeypatch.setattr(cloud.world, "list_members", list_members)
-        cloud.continue_components("host-3")
-        await asyncio.sleep(30)
-        assert (cloud.get_status().target_release, cloud.get_status().can_roll_back) == ("2", False)
+        assert (cloud.get_status().state, cloud.world.version.contracted) == ("idle", "2")
+        with pytest.raises(RefusedError, match="cannot roll back"):
+            await cloud.roll_back()
 
 
 @on_virtual_loop

@@ -451,7 +451,6 @@ async def test_upgrade_and_rollback_need_only_entries_of_format_version_1():
         await cloud.wait_for_state("rolled_back")
         await cloud.apply(finalize=True)
         await cloud.wait_for_state("finalized")
-        stored = [
-            e.record for e in cloud.world.journal if type(e.record) is not records.PhaseStarted
-        ]
+        ignored = (records.PhaseStarted, records.FleetRegistered)
+        stored = [e.record for e in cloud.world.journal if not isinstance(e.record, ignored)]
         assert set(map(get_format_version, stored)) == {1}

@@ -33,7 +33,7 @@ async def test_entry_out_of_order_is_rejected_and_changes_nothing():
         [(node, maintenance)] = state.maintenances.items()
         for offset, record in [
             (2, records.StepStarted("activate")),
-            (1, cloud.world.journal[0].record),
+            (1, cloud.list_records(records.OperationStarted)[0]),
             (1, maintenance.start),
             (1, records.ActionStarted(node, "switch", "second", "2")),
             (1, records.ActionFinished(node, "switch", "unknown", "succeeded")),

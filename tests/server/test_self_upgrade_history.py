@@ -136,7 +136,7 @@ async def test_node_that_was_upgraded_by_hand_counts_as_staged(installations):
 
 
 @on_virtual_loop
-async def test_finalized_self_upgrade_that_a_restore_reopens_ends_again(installations):
+async def test_restore_reopens_no_finalized_self_upgrade(installations):
     async with Cloud() as cloud:
         cloud.world.bundles[RELEASE] = BUNDLE
         await cloud.apply(RELEASE)
@@ -148,8 +148,6 @@ async def test_finalized_self_upgrade_that_a_restore_reopens_ends_again(installa
         await cloud.wait_for_state("finalized")
         for digests in installations.digests.values():
             del digests[OLD]
-        await restore_backup(cloud, entry_count)
-        await cloud.resume(soak_s=0, finalize=True)
-        await cloud.wait_for_state("finalized", 600)
-        await asyncio.sleep(30)
-        assert cloud.get_status().blockers == ()
+        status = await restore_backup(cloud, entry_count)
+        assert (status.state, status.blockers) == ("idle", ())
+        assert cloud.orchestrator.state.cloud_release == "2"

@@ -23,6 +23,7 @@ from hitless_cloud.failover.disk import Disk
 from tests.drivers.harnesses import HOSTS, OpenStackHarness
 from tests.drivers.nova_mock import NovaMock
 from tests.drivers.static_fleet import NAMES, run_static_fleet
+from tests.drivers.test_static_recovery import Server
 from tests.upgrade.record_stored import STORED_DIRECTORY
 
 
@@ -142,10 +143,10 @@ async def assert_state_is_kept(fleet, driver):
         raise AssertionError(f"a command ran again: {arguments}")
 
     for agent in fleet.agents.values():
-        agent.clients[-1].run_command = refuse_command
+        for client in agent.clients:
+            client.run_command = refuse_command
     [step] = fleet.bundle.manifest.schema_steps
     assert (await driver.advance_schema_step(fleet.bundle, step)).done
-    await driver.close()
 
 
 @SINCE_0_2_0
@@ -154,14 +155,18 @@ async def test_static_driver_continues_from_its_documents(stored, stored_fleet, 
     driver = await stored_fleet.create_driver(2)
     await driver.fence(2)
     await assert_state_is_kept(stored_fleet, driver)
+    await driver.close()
 
 
 @SINCE_0_2_1
-async def test_static_driver_recovers_from_the_replica_files(stored_fleet):
-    driver = await stored_fleet.create_driver(2)
-    await driver.fence(2)
-    assert (await driver.recover_state(is_outdated=True)).started_releases == ("2",)
-    await assert_state_is_kept(stored_fleet, driver)
+async def test_static_driver_recovers_from_the_replica_files(stored_fleet, postgres_server):
+    async with (server := Server(stored_fleet, postgres_server)).stack:
+        await server.open_database()
+        await server.start()
+        await server.wait_for_recovery()
+        status = server.leader.get_status()
+        assert (status.state, status.target_release) == ("paused", "2")
+        await assert_state_is_kept(stored_fleet, server.leader.environment.driver)
 
 
 @SINCE_0_2_0

@@ -1,7 +1,7 @@
 """Completes a driver, so that its callers need not know which capabilities it has."""
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NoReturn
 
 from hitless.drivers.capabilities import (
@@ -13,13 +13,13 @@ from hitless.drivers.capabilities import (
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
+    CloudVersion,
     CoreDriver,
     Member,
     Metric,
     Migration,
     Move,
     Node,
-    RecoveredState,
     RemovedNode,
     Sample,
     SchemaProgress,
@@ -60,10 +60,13 @@ class DriverAdapter:
             problems += await self._find_own_problems(bundle)
         return problems
 
-    async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
+    def get_saved_cordons(self, node: str) -> frozenset[str] | None:
         return None
 
-    async def watch_state(self, is_complete: Callable[[], bool]) -> None:
+    async def restore_cordons(self, owners: Mapping[str, frozenset[str]]) -> None:
+        pass
+
+    async def restore_version(self, version: CloudVersion | None) -> None:
         pass
 
     async def record_baseline(self, node: str) -> bytes:

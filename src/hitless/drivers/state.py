@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
-from typing import Generic, NoReturn, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -23,10 +23,6 @@ INSERT INTO {table} VALUES (true, $1, $2)
 ON CONFLICT (singleton) DO UPDATE SET epoch = $1 WHERE {table}.epoch <= $1
 RETURNING document"""
 _SAVE_SQL = "UPDATE {table} SET document = $2 WHERE epoch = $1 RETURNING epoch"
-# As `hitless journal restore` does. The lease then cannot be renewed, nor the journal written.
-_DECLARE_OUTDATED_SQL = """
-WITH document AS (UPDATE {table} SET epoch = {restored_epoch} WHERE epoch = $1 RETURNING epoch)
-UPDATE restore_marker SET transaction_id = '0' WHERE EXISTS (SELECT FROM document)"""
 
 
 class DocumentStore(Generic[T]):
@@ -62,12 +58,6 @@ class DocumentStore(Generic[T]):
             state = self._decode(_encode(self.state))
             yield state
             await self._save(state)
-
-    async def declare_outdated(self, cause: str) -> NoReturn:
-        """End the term. The next leader goes on as after a restore, with `recover_state`."""
-        sql = _DECLARE_OUTDATED_SQL.format(table=self._table, restored_epoch=RESTORED_EPOCH)
-        await self._database.execute(sql, self._epoch)
-        raise StaleEpochError(f"the journal's database is outdated: {cause}")
 
     async def _save(self, state: T) -> None:
         self._is_save_unconfirmed = True

@@ -21,10 +21,10 @@ from hitless.linux.notify import notify_ready
 from hitless.node.certificates.certificate_keeper import CertificateKeeper
 from hitless.node.certificates.daemon_certificates import list_daemon_tls_configs
 from hitless.node.commands import run_command, run_exclusive_command
+from hitless.node.header_store import HeaderStore
 from hitless.node.queries import NodeQueries
 from hitless.node.readiness import check_readiness
 from hitless.node.releases import ReleaseStore, StagedRelease
-from hitless.node.replicas import ReplicaStore
 from hitless.node.self_upgrade.installation_steps import InstallationSteps
 from hitless.node.self_upgrade.installations import InstallationError
 from hitless.node.state import NodeState, Selection, StepRecord
@@ -38,6 +38,7 @@ from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.bundle import BundleError
 from hitless.protocol.certificates import CERTIFICATES_QUERY
 from hitless.protocol.configuration import ConfigurationError, NodeConfig
+from hitless.protocol.headers import Header
 from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
 from hitless.protocol.node_messages import NODE_API_VERSION, BundleChunk, NodeRequest
@@ -80,7 +81,7 @@ class NodeAgent:
         self._epoch = 0
         self._state = NodeState(Path(config.state_directory, "node-state.jsonl"))
         self._releases = ReleaseStore(config)
-        self._replicas = ReplicaStore(config.state_directory)
+        self._headers = HeaderStore(config.state_directory)
         self._upload = BundleUpload(config.state_directory)
         self._services = ComponentManager(config, self._releases)
         self._steps = StepRunner(self._state, self._services.get_selection)
@@ -179,11 +180,13 @@ class NodeAgent:
             case "cancel":
                 await self._steps.cancel(request.step_id)
                 return self._observe_step(request.step_id)
-            case "load_replica":
-                return self._replicas.load_replica(request.name)
-            case "save_replica":
-                revision, content = msgspec.msgpack.decode(request.content, type=tuple[int, bytes])
-                self._replicas.save_replica(request.name, request.epoch, revision, content)
+            case "load_header":
+                return await asyncio.to_thread(
+                    self._headers.load_header, self._list_staged_digests()
+                )
+            case "save_header":
+                header = msgspec.msgpack.decode(request.content, type=Header)
+                await asyncio.to_thread(self._headers.save_header, request.epoch, header)
                 return None
             case "upload":
                 chunk = msgspec.msgpack.decode(request.content, type=BundleChunk)
@@ -229,13 +232,16 @@ class NodeAgent:
             raise RemoteError(node_messages.STALE_EPOCH, message)
         self._epoch = request.epoch
 
+    def _list_staged_digests(self) -> dict[str, str]:
+        return {name: release.digest for name, release in self._releases.staged.items()}
+
     async def _get_status(self) -> NodeStatus:
         return NodeStatus(
             name=self._config.name,
             role=self._config.role,
             boot_id=self._boot_id,
             session=self._session,
-            staged={name: release.digest for name, release in self._releases.staged.items()},
+            staged=self._list_staged_digests(),
             selected=self._services.get_selection(),
             processes=await self._services.get_statuses(),
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import ssl
 import weakref
 from collections.abc import Awaitable, Callable
@@ -12,6 +13,7 @@ import msgspec
 from hitless.node.transfers import TransferWindow, upload_bundle
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import MAX_INLINE_BYTES, Bundle
+from hitless.protocol.headers import Header
 from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import (
     NodeRefusedError,
@@ -20,6 +22,7 @@ from hitless.protocol.node_api import (
     RebootAction,
     StaleEpochError,
     StepOutcome,
+    UnknownMethodError,
 )
 from hitless.protocol.node_messages import NODE_API_VERSION, BundleChunk, NodeRequest
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
@@ -29,6 +32,7 @@ REPLY_TIMEOUT_S = 4.0
 # A longer call lasts for as long as the node keeps answering pings; the manifest bounds its work.
 _PING_INTERVAL_S = 1.0
 _MAX_CALL_S = 86400.0
+_HEADER_DECODER = msgspec.msgpack.Decoder[Header | None](Header | None)
 _READ_METHODS = ("get_status", "check_readiness", "get_installation")
 
 
@@ -122,21 +126,12 @@ class NodeClient:
         request = NodeRequest(component=component, name=name, content=argument)
         return await self._call(node, "query", request)
 
-    async def save_replica(self, node: str, name: str, revision: int, content: bytes) -> None:
-        await self._call_replica(node, "save_replica", name, (revision, content))
+    async def save_header(self, node: str, header: Header) -> None:
+        with contextlib.suppress(UnknownMethodError):
+            await self._call_with_epoch(node, "save_header", content=msgspec.msgpack.encode(header))
 
-    async def load_replica(self, node: str, name: str) -> bytes:
-        reply = await self._call_replica(node, "load_replica", name)
-        return msgspec.msgpack.decode(reply, type=bytes) if reply else b""
-
-    async def _call_replica(self, node: str, method: str, name: str, value: object = None) -> bytes:
-        content = msgspec.msgpack.encode(value)
-        try:
-            return await self._call_with_epoch(node, method, name=name, content=content)
-        except NodeRefusedError as error:
-            if f"unknown method {method!r}" not in str(error):
-                raise
-            return b""  # A node agent before 0.2.1 keeps no replica.
+    async def load_header(self, node: str) -> Header | None:
+        return _HEADER_DECODER.decode(await self._call_with_epoch(node, "load_header"))
 
     async def _call_with_bundle(
         self, node: str, method: str, bundle: Bundle, **fields: Any
@@ -199,7 +194,9 @@ class NodeClient:
             if error.code == node_messages.STALE_EPOCH:
                 self._authorities.clear()
                 raise StaleEpochError(str(error)) from None
-            raise NodeRefusedError(f"{node} refused {method}: {error}") from None
+            is_unknown = f"unknown method {method!r}" in str(error)
+            error_type = UnknownMethodError if is_unknown else NodeRefusedError
+            raise error_type(f"{node} refused {method}: {error}") from None
         except OSError as error:
             raise NodeUnreachableError(f"the node agent of {node}: {error}") from None
 

@@ -5,7 +5,7 @@ outcome is then unknown), `BlockedError` for a named obstacle, and `StaleEpochEr
 was called with a newer epoch anywhere.
 """
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Literal, Protocol
 
 import msgspec
@@ -83,14 +83,6 @@ class SchemaProgress(msgspec.Struct, frozen=True):
     done: bool
     completed_row_count: int = 0
     total_row_count: int = 0
-
-
-class RecoveredState(msgspec.Struct, frozen=True):
-    is_complete: bool  # The driver knows the version, and each schema step that has run.
-    started_releases: tuple[str, ...] = ()  # Uncontracted ones whose schema steps have started.
-    has_unfinished_contract: bool = False  # The contracted release has contract steps left.
-    blockers: tuple[Blocker, ...] = ()  # Nodes that may know more, and have not answered.
-    release_order: tuple[str, ...] = ()  # Of some uncontracted releases, by their latest use.
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -325,18 +317,17 @@ class Driver(
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         """Return each reason, with its remedy, why the cloud cannot be upgraded to `bundle`."""
 
-    async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
-        """Compare the state in the journal's database with the cloud. Without any, return None.
+    def get_saved_cordons(self, node: str) -> frozenset[str] | None:
+        """Return the owners that the driver keeps in the journal's database; without any, None.
 
-        It is called outside operations, if the journal is restored or has no upgrade. With
-        `is_outdated`, the state may be a backup's, or the initial one of an empty database.
+        A driver with state in that database implements this and the next two methods.
         """
 
-    async def watch_state(self, is_complete: Callable[[], bool]) -> None:
-        """From now on no `recover_state` is due, so the driver itself has to notice an old disk.
+    async def restore_cordons(self, owners: Mapping[str, frozenset[str]]) -> None:
+        """Replace the saved owners of these nodes. The nodes are in that state already."""
 
-        It must not wait. While `is_complete`, the state may replace any older copy on a node.
-        """
+    async def restore_version(self, version: CloudVersion | None) -> None:
+        """The state may be outdated. Replace its version, unless no node knows one."""
 
     async def record_baseline(self, node: str) -> bytes:
         """Observe what works before maintenance. The result is opaque, and can be journaled."""

@@ -10,6 +10,7 @@ from typing import Literal, Protocol
 
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import Strict
+from hitless.protocol.headers import Header
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 
 # "unresponsive": a running service did not answer, and nothing was changed.
@@ -26,6 +27,10 @@ class NodeUnreachableError(ConnectionError):
 
 class NodeRefusedError(Exception):
     """The node agent answered and did not do what was asked."""
+
+
+class UnknownMethodError(NodeRefusedError):
+    """The node agent is of the previous version of hitless."""
 
 
 class StaleEpochError(Exception):
@@ -109,11 +114,11 @@ class NodeApi(Protocol):
     async def cancel(self, node: str, step_id: str) -> StepOutcome:
         """Tombstone an unknown `step_id`, or wait for a running one. Return its final state."""
 
-    async def save_replica(self, node: str, name: str, revision: int, content: bytes) -> None:
-        """Store `content` durably, unless this epoch has stored a later `revision` of `name`."""
+    async def save_header(self, node: str, header: Header) -> None:
+        """Store `header` durably, unless this epoch has stored one of a later position."""
 
-    async def load_replica(self, node: str, name: str) -> bytes:
-        """Return no bytes if the node has no replica `name`."""
+    async def load_header(self, node: str) -> Header | None:
+        """Raises UnknownMethodError for hitless 0.2.1, where `save_header` has no effect."""
 
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
         """Ask the serving process of `component` a read-only question."""

@@ -16,7 +16,6 @@ from hitless.orchestrator.driver import (
     Migration,
     Move,
     Node,
-    RecoveredState,
     RemovedNode,
     Sample,
     SchemaProgress,
@@ -105,10 +104,13 @@ class SimulatedDriver:
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         return []  # A simulated bundle has no code.
 
-    async def recover_state(self, *, is_outdated: bool) -> RecoveredState | None:
+    def get_saved_cordons(self, node: str) -> frozenset[str] | None:
         return None
 
-    async def watch_state(self, is_complete: Callable[[], bool]) -> None:
+    async def restore_cordons(self, owners: Mapping[str, frozenset[str]]) -> None:
+        pass
+
+    async def restore_version(self, version: CloudVersion | None) -> None:
         pass
 
     async def commit_contract(self, bundle: Bundle) -> None:

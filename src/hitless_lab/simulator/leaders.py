@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -22,7 +23,13 @@ T = TypeVar("T")
 
 
 class Leader:
-    def __init__(self, session: Session, create_drain_planner: DrainPlannerFactory) -> None:
+    def __init__(
+        self,
+        session: Session,
+        create_drain_planner: DrainPlannerFactory,
+        end_term: Callable[["Leader"], None],
+    ) -> None:
+        self._end_term = end_term
         self.session = session
         self.orchestrator = Orchestrator(
             clock=VirtualClock(),
@@ -50,6 +57,7 @@ class Leader:
             await self.orchestrator.run()
         except StaleEpochError:
             self.session.is_dead = True
+            self._end_term(self)
         except Exception as error:
             self.session.world.findings.require(False, "O1", f"the leader crashed: {error!r}")
             raise
@@ -108,7 +116,8 @@ class Leaders:
 
     def _elect_leader(self) -> None:
         session = Session(self._world, self._intercept)
-        self._leaders.append(Leader(session, self._create_drain_planner))
+        end_term = functools.partial(self._replace, delay_s=timings.LEADER_TAKEOVER_S)
+        self._leaders.append(Leader(session, self._create_drain_planner, end_term))
 
     def _replace(self, leader: Leader, delay_s: float) -> None:
         async def schedule_election() -> None:

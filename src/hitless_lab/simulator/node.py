@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from hitless.orchestrator.driver import Member
+from hitless.protocol.headers import Header
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import (
     NodeRefusedError,
@@ -41,6 +42,7 @@ class SimulatedNode:
         self.successor_release = ""
         self.staged = {manifest.release: f"digest-{manifest.release}"}
         self.epoch = 0
+        self.header: Header | None = None
         self.boot_count = self.start_count = 0
         self.is_powered = True
         self.stopped_components: list[str] = []  # "node_agent" too; once for each fault.
@@ -119,6 +121,13 @@ class SimulatedNode:
     async def discard_successors(self) -> None:
         async with self._lock:
             self.successor_release = ""
+
+    async def save_header(self, header: Header) -> None:
+        if self.header is None or header.position >= self.header.position:
+            self.header = header
+
+    async def load_header(self) -> Header | None:
+        return self.header
 
     async def observe(self, step_id: str) -> StepOutcome:
         return self._outcomes.get(step_id, StepOutcome("unknown"))

@@ -7,6 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from hitless.protocol.bundle import Bundle
+from hitless.protocol.headers import Header
 from hitless.protocol.node_api import (
     NodeRefusedError,
     NodeStatus,
@@ -88,11 +89,11 @@ class SimulatedNodeApi:
     async def cancel(self, node: str, step_id: str) -> StepOutcome:
         return await self._command(node, "cancel", lambda target: target.cancel(step_id))
 
-    async def save_replica(self, node: str, name: str, revision: int, content: bytes) -> None:
-        raise NodeRefusedError("a simulated node keeps no replica")
+    async def save_header(self, node: str, header: Header) -> None:
+        await self._command(node, "save_header", lambda target: target.save_header(header))
 
-    async def load_replica(self, node: str, name: str) -> bytes:
-        return b""
+    async def load_header(self, node: str) -> Header | None:
+        return await self._command(node, "load_header", SimulatedNode.load_header)
 
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
         if (component, name) == (NODE_AGENT, PING_QUERY):

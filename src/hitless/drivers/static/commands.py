@@ -4,31 +4,18 @@ import uuid
 from collections.abc import Callable, Iterator
 from typing import Literal, get_args
 
+from hitless.drivers.schema_commands import describe_failure, get_undo_name, has_command
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
-from hitless.protocol.node_api import NodeApi, NodeStatus, StepOutcome
+from hitless.protocol.node_api import NodeApi, NodeStatus
 
 RoleAction = Literal["cordon", "drain", "uncordon", "check"]  # Named ROLE.ACTION.
-_MAX_DETAIL_LENGTH = 500
-
-
-def has_command(manifest: Manifest, name: str) -> bool:
-    return any(command.name == name for command in manifest.commands)
-
-
-def get_undo_name(step_name: str) -> str:
-    return f"{step_name}.undo"
 
 
 def create_step_id() -> str:
     return f"static-{uuid.uuid4().hex}"
-
-
-def describe_failure(node: str, name: str, release: str, outcome: StepOutcome) -> Blocker:
-    detail = f"{name} of release {release} {outcome.state}: {outcome.detail[-_MAX_DETAIL_LENGTH:]}"
-    return Blocker("step_failed", node, detail)
 
 
 def find_command_problems(manifest: Manifest) -> Iterator[str]:

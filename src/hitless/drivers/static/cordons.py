@@ -6,21 +6,14 @@ either call completes it.
 
 import asyncio
 import collections
-import contextlib
 from collections.abc import Callable, Collection
 
 from hitless.drivers.static.commands import RoleAction, RoleCommands
 from hitless.drivers.static.fleet import Fleet, list_serving_components
-from hitless.drivers.static.replicas import Replicas
-from hitless.drivers.static.state import (
-    MAINTENANCE_OWNERS,
-    NodeRecord,
-    State,
-    StateStore,
-    replace_maintenance_owners,
-)
+from hitless.drivers.static.state import NodeRecord, State, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.protocol.node_api import NodeRefusedError, NodeStatus, NodeUnreachableError
+from hitless.orchestrator.model.cordons import MAINTENANCE_OWNERS
+from hitless.protocol.node_api import NodeStatus
 
 
 class Cordons:
@@ -29,10 +22,8 @@ class Cordons:
         store: StateStore,
         fleet: Fleet,
         commands: RoleCommands,
-        replicas: Replicas,
         list_operation_releases: Callable[[], Collection[str]],
     ) -> None:
-        self._replicas = replicas
         self._list_operation_releases = list_operation_releases
         self._store = store
         self._fleet = fleet
@@ -49,17 +40,11 @@ class Cordons:
                 if is_needed:
                     _require_other_node(state, node, serving_peers)
                 state.set_cordons(node, _get_owners(state, node) | {owner})
-            await self._save_replica(node, _get_owners(state, node), has_command=bool(releases))
             release = await self._run_until_success(status, releases, "cordon")
             drains = self._commands.list_releases(status, "drain") if release else []
             # Any other staged release may be obsolete or rejected, and is only a substitute.
             if {release, *status.selected.values(), *self._list_operation_releases()} & set(drains):
                 await self._run_until_success(status, sorted(drains, key=release.__ne__), "drain")
-
-    async def _save_replica(self, node: str, owners: set[str], *, has_command: bool) -> None:
-        """Without a command nothing else needs the node's disk, which may be full."""
-        with contextlib.suppress(*(() if has_command else (NodeRefusedError,))):
-            await self._replicas.save_cordons(node, owners)
 
     async def _run_until_success(
         self, status: NodeStatus, releases: list[str], action: RoleAction
@@ -97,7 +82,7 @@ class Cordons:
         """Whether a maintenance has cordoned the only node of a role."""
         state = self._store.state
         return any(
-            MAINTENANCE_OWNERS.intersection(record.cordons) and not _list_peers(state, name)
+            set(record.cordons).intersection(MAINTENANCE_OWNERS) and not _list_peers(state, name)
             for name, record in state.nodes.items()
         )
 
@@ -110,54 +95,8 @@ class Cordons:
                 status = await self._fleet.get_status(node)
                 if releases := self._commands.list_releases(status, "uncordon"):
                     await self._commands.change_traffic(status, releases[0], "uncordon")
-                await self._save_replica(node, set(), has_command=bool(releases))
-            else:  # The node stays cordoned, so it need not answer.
-                with contextlib.suppress(NodeUnreachableError, NodeRefusedError):
-                    await self._replicas.save_cordons(node, owners - {owner})
             async with self._store.edit() as state:
                 state.set_cordons(node, owners - {owner})
-
-    async def recover_owners(self, node: str, *, is_outdated: bool) -> None:
-        """Take them from the node's replica unless that is older. Raises BlockedError."""
-        async with self._locks[node]:
-            replica = await self._replicas.load_cordons(node)
-            record = self._store.state.nodes.get(node)
-            if replica is None or record is None or replica.owners == set(record.cordons):
-                return
-            if replica.fleet_id and replica.fleet_id in self._replicas.foreign_ids:
-                return
-            kept = record.cordons if self._replicas.has_other_id(replica) else ()
-            # An uncordon saves the replica first, so that one can have the record's revision.
-            if is_outdated or replica.revision >= record.revision:
-                async with self._store.edit() as state:
-                    state.revision = max(state.revision, replica.revision)
-                    state.set_cordons(node, {*replica.owners, *kept})
-
-    async def compare_owners(self, node: str, *, is_complete: bool, is_foreign: bool) -> None:
-        """Take a newer replica; with `is_complete`, replace an older one. Raises BlockedError.
-
-        With `is_foreign`, another fleet has written it, so it is always replaced.
-        """
-        if self._locks[node].locked():  # That call may last for a drain, and saves the replica.
-            return
-        async with self._locks[node]:
-            replica = await self._replicas.load_cordons(node)
-            if (record := self._store.state.nodes.get(node)) is None:
-                return
-            owners, copied = set(record.cordons), set(replica.owners if replica else ())
-            if (
-                replica
-                and not is_foreign
-                and copied != owners
-                and replica.revision >= record.revision
-            ):
-                kept = owners if self._replicas.has_other_id(replica) else owners & copied
-                owners = kept | replace_maintenance_owners(copied - owners)
-                async with self._store.edit() as state:
-                    state.revision = max(state.revision, replica.revision)
-                    state.set_cordons(node, owners)
-            if (is_complete or is_foreign) and copied != owners:
-                await self._replicas.save_cordons(node, owners)
 
 
 def _get_owners(state: State, node: str) -> set[str]:

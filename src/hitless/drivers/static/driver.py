@@ -10,17 +10,13 @@ from hitless.drivers.discovery import (
     convert_driver_config,
 )
 from hitless.drivers.state import DocumentStore
-from hitless.drivers.static.attempts import announce_contract, discard_attempts, list_outdated_steps
 from hitless.drivers.static.commands import RoleCommands, find_command_problems
 from hitless.drivers.static.config import Inventory, StaticConfig
 from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.fleet import Fleet, describe_members
 from hitless.drivers.static.health import HealthProbe, create_health_context
-from hitless.drivers.static.recovery import StateRecovery
-from hitless.drivers.static.replicas import Replicas
-from hitless.drivers.static.schema import SchemaRunner
+from hitless.drivers.static.schema import StaticSchema
 from hitless.drivers.static.state import NodeRecord, RemovedNodes, State, StateStore
-from hitless.drivers.static.watch import ReplicaWatch
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
@@ -59,26 +55,14 @@ class StaticDriver:
         self._removed_store = DocumentStore(
             self._database, "static_driver_removed_nodes", RemovedNodes(1)
         )
+        self._schema = StaticSchema(self._store, context)
         self._fleet = Fleet(
-            config.inventory, self._store, self._removed_store, context.nodes, context.get_bundle
+            config.inventory, self._store, self._removed_store, context.nodes, self._schema
         )
         self._commands = RoleCommands(context.nodes, context.get_bundle)
-        self._replicas = Replicas(
-            self._store, self._removed_store, context.nodes, self._fleet.list_inventory_names
-        )
         self._cordons = Cordons(
-            self._store,
-            self._fleet,
-            self._commands,
-            self._replicas,
-            context.list_operation_releases,
+            self._store, self._fleet, self._commands, context.list_operation_releases
         )
-        self._schema = SchemaRunner(self._store, self._fleet, context.nodes, self._replicas)
-        self.recover_state = StateRecovery(
-            self._store, self._fleet, self._cordons, self._replicas, context.get_bundle
-        ).recover_state
-        self._watch = ReplicaWatch(self._store, self._cordons, self._replicas)
-        self.watch_state = self._watch.watch_state
         self._probe = HealthProbe(config) if config.health_url else None
         if self._probe:
             self.measure_api_latency = self._probe.measure_latency
@@ -94,7 +78,6 @@ class StaticDriver:
     async def fence(self, epoch: int) -> None:
         await self._store.fence(epoch)
         await self._removed_store.fence(epoch)
-        await self._replicas.save_earlier_nodes()
         await self._fleet.list_nodes()
 
     async def list_nodes(self) -> list[Node]:
@@ -105,7 +88,6 @@ class StaticDriver:
         return (await self._store.get_confirmed_state()).version
 
     async def set_cap(self, release: str) -> None:
-        await self._confirm_state()
         version = await self.get_version()
         if release != version.contracted and (
             blockers := _find_stragglers(await self._fleet.list_members(), release)
@@ -113,26 +95,36 @@ class StaticDriver:
             raise BlockedError(*blockers)
         async with self._store.edit() as state:
             state.version = CloudVersion(release, release, state.version.contracted)
-        await self._replicas.save_schema()
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
-        await self._confirm_state()
-        await self._fleet.list_members()  # It outdates the migrate steps if a node has reverted.
+        await self.list_members()  # It outdates the migrate steps if a node has reverted.
+        version = await self.get_version()
+        if version.cap != release:
+            detail = f"release {release} is not activated; the cap is {version.cap}"
+            raise BlockedError(Blocker("step_failed", "cap", detail))
+        for step in bundle.manifest.schema_steps:
+            if (run := self._schema.find_run(bundle, step)) and run.is_outdated:
+                detail = f"has to run again, since a node has run release {version.contracted}"
+                raise BlockedError(Blocker("step_failed", step.name, detail))
+        await self._schema.discard_other_runs(bundle, is_patch=self._is_patch(bundle))
         async with self._store.edit() as state:
-            if state.version.cap != release:
-                detail = f"release {release} is not activated; the cap is {state.version.cap}"
-                raise BlockedError(Blocker("step_failed", "cap", detail))
-            if names := list_outdated_steps(state, bundle):
-                detail = (
-                    f"has to run again, since a node has run release {state.version.contracted}"
-                )
-                raise BlockedError(Blocker("step_failed", names[0], detail))
-            discard_attempts(state, bundle, is_patch=self._is_patch(bundle))
-            if not self._is_patch(bundle):
-                announce_contract(state, bundle)
             state.version = CloudVersion(release, release, release)
-        await self._replicas.save_schema()
+
+    def get_saved_cordons(self, node: str) -> frozenset[str]:
+        record = self._store.state.nodes.get(node)
+        return frozenset(record.cordons if record else ())
+
+    async def restore_cordons(self, owners: Mapping[str, frozenset[str]]) -> None:
+        if changed := [node for node in owners if owners[node] != self.get_saved_cordons(node)]:
+            async with self._store.edit() as state:
+                for node in changed:
+                    state.set_cordons(node, owners[node])
+
+    async def restore_version(self, version: CloudVersion | None) -> None:
+        if version:
+            async with self._store.edit() as state:
+                state.version = version
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         roles = {node.role for node in await self._fleet.list_nodes()}
@@ -168,9 +160,9 @@ class StaticDriver:
         return blockers if self._cordons.is_interrupting_role() else blockers + failures
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
+        await self._schema.import_attempts()
         await self._schema.save_failures()  # An operation calls this every second.
         members = await self._fleet.list_members()
-        await self._watch.compare_due_nodes(self._fleet.reachable_nodes)
         return [member for member in members if not (unreachable_only and member.reachable)]
 
     async def list_removed_nodes(self) -> list[RemovedNode]:
@@ -186,25 +178,23 @@ class StaticDriver:
         return []
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
-        await self._confirm_state()
+        await self._prepare_schema_step()
         return SchemaProgress(done=await self._schema.apply_step(bundle, step))
 
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
-        await self._confirm_state()
+        await self._prepare_schema_step()
         await self._schema.undo_step(bundle, step)
 
-    async def _confirm_state(self) -> None:
-        """A node may have returned since the latest comparison, and a save replaces its replica."""
-        if self._replicas.is_state_unconfirmed:
-            await self.list_members()
+    async def _prepare_schema_step(self) -> None:
+        await self._store.get_confirmed_state()
+        await self._fleet.list_nodes()
+        await self._schema.import_attempts()
 
     async def cordon(self, node: str, owner: str) -> Host | None:
-        await self._watch.compare_new_node(node)
         await self._cordons.cordon(node, owner)
         return await self.get_host(node)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
-        await self._watch.compare_new_node(node)
         await self._cordons.uncordon(node, owner)
 
     async def prepare_reboot(self, node: str) -> None:

@@ -4,16 +4,17 @@ The inventory registers a node, and only `hitless host remove` deregisters it. S
 outdated file cannot overlook a node that still runs the old release.
 """
 
+import collections
 import os
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 
 from hitless.drivers.state import DocumentStore
-from hitless.drivers.static.attempts import outdate_migrate_steps
 from hitless.drivers.static.config import Inventory, InventoryNode
-from hitless.drivers.static.state import RemovedNodes, State, StateStore, replace_maintenance_owners
+from hitless.drivers.static.schema import StaticSchema
+from hitless.drivers.static.state import RemovedNodes, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
+from hitless.orchestrator.model.cordons import replace_maintenance_owners
 from hitless.orchestrator.runtime.calls import map_concurrently
-from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeStatus, NodeUnreachableError
 
@@ -27,10 +28,9 @@ class Fleet:
         store: StateStore,
         removed_store: DocumentStore[RemovedNodes],
         nodes: NodeApi,
-        get_bundle: Callable[[str], Bundle],
+        schema: StaticSchema,
     ) -> None:
-        self.reachable_nodes: list[str] = []  # Whose agents answered the latest `list_members`.
-        self._get_bundle = get_bundle
+        self._schema = schema
         self._path = inventory_path
         self._store = store
         self._removed_store = removed_store
@@ -46,8 +46,6 @@ class Fleet:
         registered = {record.node for record in self._store.state.nodes.values()}
         if changed := [node for node in self._inventory.nodes if node not in registered]:
             async with self._store.edit() as state:
-                if state.revision == 0:
-                    state.set_first_nodes(changed)
                 for node in changed:
                     if node.name in state.nodes and state.nodes[node.name].node == node:
                         continue
@@ -56,10 +54,6 @@ class Fleet:
                     if is_new and (owners := self._removed_store.state.cordons.get(node.name)):
                         state.set_cordons(node.name, set(owners))
         return [record.node for _, record in sorted(self._store.state.nodes.items())]
-
-    def list_inventory_names(self) -> set[str]:
-        """As of the latest `list_nodes`. An outdated state may still have removed nodes."""
-        return {node.name for node in self._inventory.nodes}
 
     async def get_status(self, node: str) -> NodeStatus:
         status = await self._request_status(node)
@@ -82,7 +76,7 @@ class Fleet:
     async def list_members(self) -> list[Member]:
         names = [node.name for node in await self.list_nodes()]
         statuses = await self.request_statuses(names)
-        state, members, self.reachable_nodes = self._store.state, [], list(statuses)
+        state, members = self._store.state, []
         for name in filter(state.nodes.__contains__, names):
             if status := statuses.get(name):
                 members += describe_members(status)
@@ -99,11 +93,11 @@ class Fleet:
         if self._inventory_error or any(node.name == name for node in self._inventory.nodes):
             detail = self._inventory_error or f"delete it from {self._path} on every server first"
             raise BlockedError(Blocker("precondition_failed", name, detail))
-        async with self._store.edit() as state:
-            if name in state.nodes:
-                await self._save_removed_cordons(name, set(state.nodes[name].cordons))
-                self._set_releases(state, name, {})
-                del state.nodes[name]
+        if record := self._store.state.nodes.get(name):
+            await self._save_removed_cordons(name, set(record.cordons))
+            await self._outdate_backfills({name: {}})
+            async with self._store.edit() as state:
+                state.nodes.pop(name, None)
 
     async def _save_removed_cordons(self, name: str, owners: set[str]) -> None:
         """The effect of ROLE.cordon outlasts the removal, and a maintenance cannot undo it then."""
@@ -144,25 +138,29 @@ class Fleet:
 
     async def _save_releases(self) -> None:
         """A rollback has to know what a node ran before it became unreachable."""
-        if self._find_changed_releases(self._store.state):
-            async with self._store.edit() as state:
-                for name, releases in self._find_changed_releases(state).items():
-                    self._set_releases(state, name, releases)
-
-    def _set_releases(self, state: State, name: str, releases: dict[str, str]) -> None:
-        """The migrate steps must follow each component that starts or ends the old release."""
-        record = state.nodes[name]
-        changes = record.releases.items() ^ releases.items()
-        if components := {item for item, release in changes if release == state.version.contracted}:
-            outdate_migrate_steps(state, self._get_bundle, record.node.role, components)
-        record.releases = releases
-
-    def _find_changed_releases(self, state: State) -> dict[str, dict[str, str]]:
-        return {
+        nodes = self._store.state.nodes
+        changes = {
             name: status.selected
             for name, status in self._latest_statuses.items()
-            if name in state.nodes and state.nodes[name].releases != status.selected
+            if name in nodes and nodes[name].releases != status.selected
         }
+        if changes:
+            await self._outdate_backfills(changes)
+            async with self._store.edit() as state:
+                for name in changes.keys() & state.nodes.keys():
+                    state.nodes[name].releases = changes[name]
+
+    async def _outdate_backfills(self, releases: dict[str, dict[str, str]]) -> None:
+        """The migrate steps must follow each component that starts or ends the old release."""
+        state = self._store.state
+        components = collections.defaultdict[str, set[str]](set)  # By role.
+        for name, selected in releases.items():
+            record = state.nodes[name]
+            for component, release in record.releases.items() ^ selected.items():
+                if release == state.version.contracted:
+                    components[record.node.role].add(component)
+        for role, names in components.items():
+            await self._schema.outdate_migrate_steps(role, names)
 
 
 def describe_members(status: NodeStatus) -> list[Member]:

@@ -15,6 +15,7 @@ from hitless.orchestrator.driver import Blocker, Move
 from hitless.orchestrator.model.analysis import Comparison
 from hitless.orchestrator.model.plan import Plan, PlanStep, Strategy
 from hitless.orchestrator.model.policy import Policy
+from hitless.protocol.headers import FleetHeader, Position, SchemaRun
 from hitless.protocol.node_api import StepState
 
 # "restore" is a switch back, after a failed step or gate. "rejoin" runs the manifest's command.
@@ -273,6 +274,38 @@ class RecoveryEnded(_Tagged, frozen=True):
     digest: str
 
 
+class FleetRegistered(_Tagged, frozen=True):
+    """The nodes' headers carry this ID from now on."""
+
+    fleet_id: str
+
+
+class JournalOutdated(_Tagged, frozen=True):
+    """The header of `node` reflects lost entries. The next leader records JournalRestored."""
+
+    node: str
+
+
+class FleetRecovered(_Tagged, frozen=True):
+    """Replaces the ID, the release history and the schema table by those of the latest header."""
+
+    fleet: FleetHeader
+    position: Position  # No header up to this one has an unknown effect on the fleet.
+    unread_nodes: frozenset[str]
+
+
+class MaintenanceRecovered(_Tagged, frozen=True):
+    """The actions that the node's header shows for its maintenance, each with its release."""
+
+    node: str
+    succeeded: tuple[tuple[NodeAction, str], ...]
+    pending: ActionStarted | None
+
+
+class SchemaTableChanged(_Tagged, frozen=True):
+    runs: tuple[SchemaRun, ...]  # All rows.
+
+
 class PhaseStarted(_Tagged, frozen=True):
     """The node in maintenance is in `phase` until its next one, or until MaintenanceEnded.
 
@@ -322,6 +355,11 @@ Record = (
     | RollbackEnded
     | RecoveryEnded
     | PhaseStarted
+    | FleetRegistered
+    | JournalOutdated
+    | FleetRecovered
+    | MaintenanceRecovered
+    | SchemaTableChanged
 )
 
 

@@ -2,6 +2,7 @@
 
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.protocol.headers import FleetHeader
 from hitless.protocol.installation import is_hitless_release
 
 
@@ -23,7 +24,6 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
     if is_hitless_release(plan.target_release):
         return
     state.cloud_release, state.has_stale_driver_state = plan.target_release, False
-    state.has_complete_driver_state = True
     if operation.is_rollback:
         releases = (*plan.replaced_releases, operation.newer_release)
         state.rolled_back_releases.update(releases)
@@ -32,8 +32,21 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
             state.unrestored_nodes.setdefault(node, set()).update(digests)
 
 
+def replace_history(state: JournalState, fleet: FleetHeader) -> None:
+    state.cloud_release = fleet.cloud_release
+    for name, release in fleet.releases.items():
+        if release.digest:
+            state.bundle_digests[name] = release.digest
+        if release.source_release:
+            state.source_releases[name] = release.source_release
+            state.replaced_releases[name] = release.replaced_releases
+        if release.is_reused:
+            state.reused_releases.add(name)
+    state.rolled_back_releases = {n for n, item in fleet.releases.items() if item.is_rolled_back}
+
+
 def end_recovery(state: JournalState, release: str, digest: str) -> None:
-    """The cloud is in no operation, and runs that bundle. `digest` is empty if no node answered."""
+    """The cloud is in no operation, and runs that bundle. `digest` is empty if it is unknown."""
     state.is_restored, state.discarded_operation, state.has_stale_driver_state = False, None, False
     if digest:
         state.bundle_digests[release] = digest

@@ -64,7 +64,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
         case records.FormatLimited(version):
             state.max_format_version = version
         case records.DriverStateRestored():
-            state.has_stale_driver_state, state.has_complete_driver_state = True, False
+            state.has_stale_driver_state = True
         case records.RebootDropped(node):
             state.pending_reboots.pop(node, None)
         case records.RollbackEnded():
@@ -72,7 +72,14 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
                 operation.is_irreversible = True
         case records.RecoveryEnded(release, digest):
             release_history.end_recovery(state, release, digest)
-        case records.ManualCommand():
+        case records.FleetRecovered(fleet):
+            release_history.replace_history(state, fleet)
+        case (
+            records.ManualCommand()
+            | records.FleetRegistered()
+            | records.JournalOutdated()
+            | records.SchemaTableChanged()
+        ):
             pass
         case records.JournalRestored():
             _discard_progress(state)
@@ -93,6 +100,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             | records.ActionFinished(node)
             | records.NodeFailed(node)
             | records.PhaseStarted(node)
+            | records.MaintenanceRecovered(node)
             | records.MaintenanceResumed(node)
             | records.MaintenanceEnded(node)
         ) if node in state.maintenances:
@@ -103,6 +111,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             assert operation is not None
             _apply_to_operation(state, operation, entry)
     state.sequence = entry.sequence
+    state.recovery.apply_entry(entry)
     operation = state.get_unfinished_operation()
     state.may_have_probes = bool(operation and (state.may_have_probes or operation.is_analyzed))
     if isinstance(record, _REPLAN_RECORDS):
@@ -366,6 +375,9 @@ def _apply_to_maintenance(
             maintenance.pending = None
         case records.PhaseStarted(_, phase):
             maintenance.phase = phase
+        case records.MaintenanceRecovered(_, succeeded, pending):
+            maintenance.succeeded, maintenance.has_actions = set(succeeded), True
+            maintenance.pending, maintenance.pending_since = pending, entry.time
         case records.MaintenanceResumed():
             maintenance.is_suspended = False
         case records.NodeFailed(_, blockers):

@@ -7,6 +7,7 @@ from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.recovery_state import RecoveryState
 from hitless.orchestrator.model.soak_state import SoakState
 from hitless.orchestrator.model.status import State
 from hitless.orchestrator.model.targets import TARGET_RULES, TargetRules
@@ -178,6 +179,7 @@ class JournalState:
     # An upgrade's reboot supersedes these, and its rollback makes them pending again.
     earlier_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
     job_failures: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
+    recovery: RecoveryState = dataclasses.field(default_factory=RecoveryState)
     cloud_release: str = ""  # That the cloud is fully on.
     bundle_digests: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
     reused_releases: set[str] = dataclasses.field(default_factory=set)  # With several digests.
@@ -191,7 +193,6 @@ class JournalState:
     is_restored: bool = False  # Until a recovery has compared the cloud with the journal.
     discarded_operation: Operation | None = None  # That was unfinished at the restore's backup.
     has_stale_driver_state: bool = False  # Until the recovery, or the operation it adopts, ends.
-    has_complete_driver_state: bool = False  # An operation has ended since it was last stale.
     # While hitless itself is upgraded: the newest journal format that its previous version reads.
     max_format_version: int | None = None
 

@@ -45,7 +45,7 @@ from hitless.orchestrator.runtime.observed import (
 )
 from hitless.orchestrator.runtime.preflight import find_fleet_blockers, find_unmet_preconditions
 from hitless.orchestrator.runtime.recorder import Recorder, Subscriber
-from hitless.orchestrator.runtime.recovery.restore import UpgradeRecovery
+from hitless.orchestrator.runtime.recovery.supervisor import Recovery
 from hitless.orchestrator.runtime.survey import (
     add_hardware_classes,
     list_hosts,
@@ -57,8 +57,6 @@ from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeApi, StaleEpochError
 from hitless.rpc.tasks import run_concurrently
 
-# The first status should show an unrecorded upgrade, but a slow cloud must not delay a takeover.
-_RECOVERY_WAIT_S = 1.0
 # Runs once no earlier command is in progress, and may raise RefusedError.
 Precondition = Callable[[], object] | None
 
@@ -87,11 +85,12 @@ class Orchestrator:
     ) -> None:
         self._recorder = Recorder(journal, clock)
         self._bundles = BundleCatalog(bundles, bundle_store, self._recorder)
+        self.recovery = Recovery(self._recorder, driver, nodes, self._bundles)
         self.environment = Environment(
             clock,
             self._recorder,
-            driver,
-            nodes,
+            self.recovery.guard_driver(),
+            self.recovery.guard_nodes(nodes),
             self._bundles,
             create_drain_planner,
             hooks,
@@ -100,16 +99,15 @@ class Orchestrator:
             save_bundles=self._bundles.save_bundles,
         )
         if create_self_environment:
-            self.environment = dataclasses.replace(
-                self.environment, self_environment=create_self_environment(self.environment)
-            )
+            own = create_self_environment(self.environment)
+            own = dataclasses.replace(own, nodes=self.recovery.guard_nodes(own.nodes))
+            self.environment = dataclasses.replace(self.environment, self_environment=own)
         self.state = self._recorder.state
         self.executor = Executor(self.environment)
         self._progress = LiveProgress()
         self._recorder.subscribe(self._progress.apply_event)
         self._is_ready = asyncio.Event()
         self._command_lock = asyncio.Lock()
-        self._recovery = UpgradeRecovery(self.environment, self._bundles, self._command_lock)
 
     def get_bundle_in_use(self, release: str) -> Bundle | None:
         return self._bundles.get_in_use(release)
@@ -122,8 +120,8 @@ class Orchestrator:
             await self._recorder.retry_call(self._bundles.load)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._recorder.run())
-                recovery = tasks.create_task(self._recovery.run())
-                await asyncio.wait([recovery], timeout=_RECOVERY_WAIT_S)
+                tasks.create_task(self.recovery.run(self.environment))
+                await self.recovery.wait_for_first_attempt()
                 self._is_ready.set()
                 await self.executor.run()
         except BaseExceptionGroup as group:
@@ -159,7 +157,7 @@ class Orchestrator:
             comparisons=self.executor.evidence.list_comparisons() if self.executor.evidence else (),
             removed_nodes=observed.jobs.removed_nodes,
         )
-        return self._recovery.add_to_status(status)
+        return self.recovery.add_to_status(status)
 
     async def create_plan(self, release: str, policy: Policy) -> Plan:
         """Run the preflight and change nothing. During that upgrade, plan what remains of it."""
@@ -200,7 +198,7 @@ class Orchestrator:
             if started and (started.plan.target_release, started.plan.policy) == (release, policy):
                 return
             require_operation(self.state, observed)
-            await self._recovery.require_examined()
+            await self.recovery.require_recovery_complete()
             operation = self.state.get_unfinished_operation()
             if operation and not operation.is_rollback and operation.newer_release == release:
                 await self._get_upgrade(release)
@@ -227,7 +225,7 @@ class Orchestrator:
                 plan = await self._build_plan(transition, policy)
                 if plan.blockers:
                     raise BlockedError(*plan.blockers)
-                self._check_current(plan, fingerprint)  # A recovery takes a save for a start.
+                self._check_current(plan, fingerprint)
                 await self._bundles.save_transition(transition)
                 self._start_operation(plan, actor)
 

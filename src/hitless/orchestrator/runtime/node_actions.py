@@ -97,8 +97,8 @@ class NodeActions:
             nodes, transition = self._nodes, self._transition
             staged = (await self._call(lambda: nodes.get_status(self._node))).staged
             bundles = transition.list_bundles()
-            if not (missing := [item for item in bundles if item.manifest.release not in staged]):
-                raise
+            # Also if none is missing now, since a concurrent stage may have ended meanwhile.
+            missing = [item for item in bundles if item.manifest.release not in staged]
         for bundle in missing:
             await self._call(functools.partial(nodes.stage, self._node, bundle))
         return await self._send(intent, effect)

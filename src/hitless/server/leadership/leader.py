@@ -62,7 +62,12 @@ class Term:
         tls_context = create_context(config.tls, server_side=False)
         self.nodes = NodeClient(self._resolve_address, tls_context, journal.confirm_epoch)
         context = DriverContext(
-            self.nodes, self._get_bundle, config.journal, config.tls, self._list_operation_releases
+            self.nodes,
+            self._get_bundle,
+            config.journal,
+            config.tls,
+            self._list_operation_releases,
+            lambda: self.orchestrator.recovery,
         )
         self.driver: ClosableDriver = DriverAdapter(leadership.create_driver(context))
         self.orchestrator = Orchestrator(

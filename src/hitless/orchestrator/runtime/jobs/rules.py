@@ -48,18 +48,6 @@ def select_later_members(
     return [member for member in others if member.release not in outdated]
 
 
-def have_only_joined(
-    state: JournalState, later: Iterable[Member], members: Iterable[Member]
-) -> bool:
-    """Whether the `later` members have brought their release, and so show no lost upgrade."""
-    maintained = state.maintained_nodes
-    return (
-        not state.is_restored
-        and maintained.isdisjoint(member.node for member in later)
-        and not maintained.isdisjoint(member.node for member in members)
-    )
-
-
 def needs_update(
     state: JournalState,
     bundles: Mapping[str, Bundle],

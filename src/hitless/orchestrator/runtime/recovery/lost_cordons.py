@@ -6,14 +6,11 @@ from hitless.orchestrator.driver import Blocker, Node
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.cordons import (
     FAILURE_OWNER,
-    JOB_OWNER,
-    UPGRADE_OWNER,
+    MAINTENANCE_OWNERS,
 )
 from hitless.orchestrator.runtime import gates
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.survey import list_hosts
-
-_OWNERS = (UPGRADE_OWNER, JOB_OWNER)
 
 
 async def remove_lost_cordons(environment: Environment, excluded: Collection[str] = ()) -> None:
@@ -24,7 +21,7 @@ async def remove_lost_cordons(environment: Environment, excluded: Collection[str
         if node.name in excluded or node.name in state.maintenances:
             continue
         host = hosts.get(node.name)
-        owners = [owner for owner in _OWNERS if host is None or owner in host.cordons]
+        owners = [owner for owner in MAINTENANCE_OWNERS if host is None or owner in host.cordons]
         if host and owners and (blockers := await gates.check_unknown_host(environment, node.name)):
             await _record_failure(environment, node, blockers)
         for owner in owners:

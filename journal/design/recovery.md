@@ -1,0 +1,52 @@
+# Recovery from headers on the nodes
+
+## The problem
+
+After a restore, 0.2.1 inferred the lost upgrade from the members' releases, the order in which bundles were saved, the cap, and `verify`
+commands. The static driver had a second mechanism, replicas of its state, with its own revisions and fleet ID. Each fix to one guess broke
+another: `journal/bugs/` has over a dozen entries about it, and five stayed open because two histories looked the same. One was a wrong answer: a
+new fleet took the release of a node that had come from another fleet. Every replica also listed every node, so one schema step at
+10,000 nodes would have sent about 1 GB (an estimate).
+
+## The protocol
+
+A header is a pure function of the journal's state (`model/headers.py`), stamped with the epoch and sequence of the last entry.
+
+| Question | Answer |
+|---|---|
+| Has the journal lost entries? | The replay keeps each epoch's last sequence. A header beyond that is from a lost entry. This is Raft's log matching. |
+| Which header is right? | The one with the greatest position. An epoch is at least the Unix time, so a later history outranks an earlier one. |
+| Can a recovery miss an effect? | W = min(5, half of the nodes) store the fleet's part before each effect, and a recovery leaves fewer than W unread. |
+| Whose fleet is an empty journal? | That of all nodes, if they agree. Otherwise the operator decides, with a backup or by deferring hosts. |
+| What if a node loses its disk too? | Each header names the three nodes whose install preceded its own. |
+
+Proxies around the driver and the node client write the headers, so the executor has no call for it and cannot omit one.
+
+## Options
+
+| Option | Requests for one fleet-wide step at 10,000 nodes | Verdict |
+|---|---|---|
+| Every node, as the replicas did | 10,000, and each hung node delays the step by 4 s | No |
+| A majority | 5,001 | Simple, but on the critical path about 20 times in an upgrade |
+| Five witnesses, with five spare ones called at once | 10 | Chosen. A recovery tolerates only four silent nodes, and waits for a deferral beyond that. It is rare, and pauses anyway. |
+
+- **The header inside each step's request** would save a round trip and a sync. `NodeRequest` is strict, so an agent of 0.2.1 would refuse
+  the step. A separate call is skipped when the node's part is unchanged, which it is for every switch without a reboot.
+- **The header in `node-state.jsonl`**, as version 2 of that file, was the plan. An agent of 0.2.1 refuses such a file, so a node could
+  not return to it. `header.json` has its own version, and the old agent ignores it.
+- **The majority's fleet ID** for an empty journal needs no operator after a lost database, but is the wrong answer again when most nodes of
+  a new fleet were moved.
+- **Keeping the journal's progress** when no header is ahead of it would avoid the pause after a harmless forced election. Cordons and
+  migrations have no header in the built-in cloud, and stored journals replay `JournalRestored` as a discard, so it was not built.
+- **SQL steps in the schema table.** The built-in cloud records a step in the transaction that applies it, which no journal can match.
+  The table therefore holds the steps that are commands.
+
+## What failed
+
+- A leader on an old disk must read the witnesses before it writes to any node. Otherwise its own header, of a later epoch, outranks the truth.
+- A node that was silent during a recovery looked like a second history when it returned with only a cordon. Only a different release,
+  operation or schema run counts now.
+- The first version restored the progress of any maintenance. The seeded model test found a host whose switch in place then counted as a
+  finished drain, and which was installed with its guests. Progress now counts only for a reboot of an empty host.
+- Registering the fleet at the first start would have ended the standbys of 0.2.1 during a replacement by hand. It waits until no agent has
+  that version, or until the first operation.

@@ -1,0 +1,257 @@
+"""Reads and writes the headers of one term. An unchanged header costs no request."""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import hashlib
+import itertools
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import NoReturn
+
+from hitless.orchestrator.driver import BlockedError, Blocker, Driver
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.headers import build_fleet_header, build_node_header
+from hitless.orchestrator.runtime.calls import (
+    call_with_retry,
+    flatten_blockers,
+    map_concurrently,
+    run_concurrently,
+)
+from hitless.orchestrator.runtime.recorder import Recorder
+from hitless.orchestrator.runtime.recovery.adoption import recover_late_node
+from hitless.orchestrator.runtime.recovery.comparison import count_witnesses, is_unrecovered
+from hitless.protocol.headers import FleetHeader, Header, NodeHeader, Position
+from hitless.protocol.node_api import NodeApi, StaleEpochError, UnknownMethodError
+from hitless.rpc.tasks import TaskSet, wait_for_event
+
+RETRY_INTERVAL_S = 5.0
+_LISTING_INTERVAL_S = 60.0  # For nodes that join.
+_SLOW_WITNESS_TIMEOUT_S = 1.0
+
+
+class HeaderExchange:
+    def __init__(self, recorder: Recorder, driver: Driver, nodes: NodeApi) -> None:
+        self._recorder = recorder
+        self._state = recorder.state
+        self._driver = driver
+        self._nodes = nodes
+        self._names: list[str] = []  # In the order in which they serve as witnesses.
+        # By node that this term has compared. None if it has none of this fleet, or a save failed.
+        self._stored: dict[str, tuple[FleetHeader, NodeHeader] | None] = {}
+        self._locks = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
+        self._added_owners = collections.defaultdict[str, list[str | None]](list)  # In flight.
+        self._early_cordons: set[tuple[str, str]] = set()
+        self._due_nodes: set[str] = set()
+        self._failed_nodes: set[str] = set()
+        self._is_listing_due = True
+        self._has_due_nodes, self._has_entries = asyncio.Event(), asyncio.Event()
+        self._built: tuple[int, FleetHeader] | None = None  # With the journal's sequence.
+        self._published: FleetHeader | None = None
+        self._are_witnesses_compared = False
+        self._comparison_lock, self._publication_lock = asyncio.Lock(), asyncio.Lock()
+        self._witness_calls = TaskSet(on_failure=self._fail_term)
+        self._failure: BaseException | None = None
+
+    @property
+    def is_writable(self) -> bool:
+        """Until a recovery has ended, the headers may know more than the journal."""
+        return bool(self._state.recovery.fleet_id) and not self._state.is_restored
+
+    async def run(self) -> None:
+        """Keep the headers current until cancelled. Raises StaleEpochError."""
+        unsubscribe = self._recorder.subscribe(self._handle_event)
+        try:
+            await run_concurrently(self._update_nodes(), self._publish_changes())
+        finally:
+            unsubscribe()
+            await self._witness_calls.cancel()
+
+    async def publish(self) -> None:
+        """Return once the witnesses store the fleet's header. Raises BlockedError."""
+        if (fleet := self._get_fleet_header()) == self._published:
+            return
+        await self._compare_witnesses()
+        async with self._publication_lock:
+            if (fleet := self._get_fleet_header()) != self._published:
+                await self._call_witnesses(functools.partial(self.save_header, is_whole=True), 0)
+                self._published = fleet
+
+    async def save_header(self, node: str, *, is_whole: bool = False) -> None:
+        """Save it if the node's part has changed; with `is_whole`, also if the fleet's part has."""
+        await self._compare_witnesses()
+        await self._compare_header(node)
+        async with self._locks[node]:
+            cordons = self._driver.get_saved_cordons(node) or frozenset()
+            cordons = cordons.union(filter(None, self._added_owners.get(node, ())))
+            fleet, own = self._get_fleet_header(), build_node_header(self._state, node, cordons)
+            stored = self._stored[node]
+            if stored and stored[1] == own and (stored[0] == fleet or not is_whole):
+                return
+            position = Position(self._state.recovery.epoch, self._state.sequence)
+            await self._recorder.commit()
+            self._stored[node] = None
+            await self._nodes.save_header(node, Header(1, position, fleet, own))
+            self._stored[node] = (fleet, own)
+
+    @contextlib.asynccontextmanager
+    async def track_cordon(self, node: str, added_owner: str | None) -> AsyncIterator[None]:
+        """Save the header before and after a change of the node's cordons, or else later.
+
+        A node that fails here cannot run a command that takes it out of service either.
+        """
+        added = self._added_owners[node]
+        added.append(added_owner)
+        try:
+            if self.is_writable:
+                await self._update_node(node)
+            elif added_owner:
+                self._early_cordons.add((node, added_owner))
+            yield
+        finally:
+            added.remove(added_owner)
+            self._due_nodes.add(node)
+            self._has_due_nodes.set()
+        if self.is_writable and node not in self._failed_nodes:
+            await self._update_node(node)
+
+    def list_added_cordons(self, node: str) -> set[str]:
+        """Return the owners that `node` has gained while its header could not be written."""
+        saved = self._driver.get_saved_cordons(node) or ()
+        return {owner for owner in saved if (node, owner) in self._early_cordons}
+
+    def _get_fleet_header(self) -> FleetHeader:
+        if self._built is None or self._built[0] != self._state.sequence:
+            self._built = (self._state.sequence, build_fleet_header(self._state))
+        return self._built[1]
+
+    async def _compare_header(self, node: str) -> None:
+        """Read the header once in this term. Raises StaleEpochError if the journal is outdated."""
+        async with self._locks[node]:
+            recovery = self._state.recovery
+            if node not in self._stored:
+                header = None
+                with contextlib.suppress(UnknownMethodError):
+                    header = await self._nodes.load_header(node)
+                if header and (header.fleet.fleet_id != recovery.fleet_id or header.is_converted):
+                    header = None
+                if header and is_unrecovered(self._state, node, header):
+                    await self._recorder.record(records.JournalOutdated(node))
+                elif header and recovery.is_unread(node):
+                    await recover_late_node(self._recorder, self._driver, node, header)
+                self._stored[node] = (header.fleet, header.node) if header else None
+            if recovery.is_outdated:
+                raise StaleEpochError("a node's header has entries that the journal has lost")
+
+    async def _compare_witnesses(self) -> None:
+        """An outdated journal must not leave its position on any node, since it is the later."""
+        if self._are_witnesses_compared:
+            return
+        async with self._comparison_lock:
+            if not self._are_witnesses_compared:
+                await self._call_witnesses(self._compare_header, _SLOW_WITNESS_TIMEOUT_S)
+                self._are_witnesses_compared = True
+
+    async def _call_witnesses(
+        self, function: Callable[[str], Awaitable[None]], slow_timeout_s: float
+    ) -> None:
+        """Call twice as many nodes as are needed, and wait `slow_timeout_s` for the spare ones."""
+        if not self._names:
+            await self._list_nodes()
+        names, deferred = self._names, self._state.deferred_hosts
+        needed_count = count_witnesses(len(names) - len(deferred))
+        responsive = (n for n in names if n not in self._failed_nodes)
+        candidates = (n for n in itertools.chain(responsive, names) if n not in deferred)
+        blockers: dict[str, tuple[Blocker, ...]] = {}  # By node that was called.
+
+        async def call_one_node() -> bool:
+            while not is_over and (node := next((n for n in candidates if n not in blockers), "")):
+                blockers[node] = ()
+                blockers[node] = await self._call_node(function, node)
+                if not blockers[node]:
+                    return True
+            return False
+
+        is_over, success_count = False, 0
+        pending = {self._witness_calls.spawn(call_one_node()) for _ in range(2 * needed_count)}
+        try:
+            while pending and success_count < needed_count:
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                success_count += sum(task.result() for task in done)
+        finally:
+            is_over = True
+        if success_count < needed_count:
+            self._names = []  # Those nodes may have been removed.
+            raise BlockedError(*flatten_blockers(blockers))
+        if pending and slow_timeout_s:
+            for task in (await asyncio.wait(pending, timeout=slow_timeout_s))[0]:
+                task.result()
+
+    async def _call_node(
+        self, function: Callable[[str], Awaitable[None]], node: str
+    ) -> tuple[Blocker, ...]:
+        """Return the blockers of a failure, after which the node is updated in the background."""
+        try:
+            await call_with_retry(lambda: function(node), node, node_retry_s=0)
+        except BlockedError as error:
+            self._failed_nodes.add(node)
+            return error.blockers
+        self._failed_nodes.discard(node)
+        return ()
+
+    async def _update_node(self, node: str) -> None:
+        """During an operation, only the witnesses follow each change of the fleet's part."""
+        is_whole = self._state.get_unfinished_operation() is None
+        await self._call_node(functools.partial(self.save_header, is_whole=is_whole), node)
+
+    async def _list_nodes(self) -> None:
+        """Every leader has the same order, which is independent of roles and racks."""
+        names = {node.name for node in await call_with_retry(self._driver.list_nodes)}
+        self._names = sorted(names, key=lambda name: hashlib.sha256(name.encode()).digest())
+        self._failed_nodes &= names
+
+    def _handle_event(self, event: records.Event) -> None:
+        if not isinstance(event, records.Entry):
+            return
+        self._has_entries.set()
+        match event.record:
+            case records.OperationStarted() | records.OperationFinished():
+                self._is_listing_due = True
+            case records.MaintenanceEnded(node) | records.RebootPending(node):
+                self._due_nodes.add(node)
+            case _:
+                return
+        self._has_due_nodes.set()
+
+    def _fail_term(self, error: BaseException) -> None:
+        """The call of a spare witness can fail after its caller has returned."""
+        if not self._recorder.is_closed:
+            self._failure = error
+            self._has_entries.set()
+
+    async def _update_nodes(self) -> NoReturn:
+        loop, listed_at = asyncio.get_running_loop(), 0.0
+        while True:
+            self._has_due_nodes.clear()
+            with contextlib.suppress(BlockedError):
+                if self._is_listing_due or loop.time() - listed_at > _LISTING_INTERVAL_S:
+                    await self._list_nodes()
+                    self._is_listing_due, listed_at = False, loop.time()
+                    self._due_nodes.update(self._names)
+                await self._compare_witnesses()
+                nodes, self._due_nodes = self._due_nodes | self._failed_nodes, set()
+                await map_concurrently(self._update_node, sorted(nodes))
+            await wait_for_event(self._has_due_nodes, RETRY_INTERVAL_S)
+
+    async def _publish_changes(self) -> NoReturn:
+        """No effect follows a pause or an operation's end, so no guard would publish those."""
+        while True:
+            self._has_entries.clear()
+            if self._failure:
+                raise self._failure
+            try:
+                await self.publish()
+            except BlockedError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            else:
+                await self._has_entries.wait()

@@ -1,0 +1,192 @@
+"""Runs the recovery of one term, and holds back the effects that have to wait for it."""
+
+import asyncio
+import contextlib
+import logging
+import uuid
+from typing import cast
+
+from hitless.orchestrator.driver import BlockedError, Blocker, Driver
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
+from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
+from hitless.orchestrator.model.status import Status, describe_blockers
+from hitless.orchestrator.runtime.bundles import BundleCatalog
+from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
+from hitless.orchestrator.runtime.environment import Environment
+from hitless.orchestrator.runtime.recorder import Recorder
+from hitless.orchestrator.runtime.recovery import adoption, comparison
+from hitless.orchestrator.runtime.recovery.comparison import DisagreementError, Finding
+from hitless.orchestrator.runtime.recovery.exchange import RETRY_INTERVAL_S, HeaderExchange
+from hitless.orchestrator.runtime.recovery.guards import GuardedDriver, GuardedNodes
+from hitless.protocol.headers import Header, SchemaRun
+from hitless.protocol.node_api import NodeApi, StaleEpochError, UnknownMethodError
+from hitless.rpc.tasks import wait_for_event
+
+# The first status should show a lost operation, but a slow cloud must not delay a takeover.
+_START_TIMEOUT_S = 1.0
+_log = logging.getLogger(__name__)
+
+
+class Recovery:
+    """Also implements `SchemaTable`."""
+
+    def __init__(
+        self, recorder: Recorder, driver: Driver, nodes: NodeApi, bundles: BundleCatalog
+    ) -> None:
+        self._recorder = recorder
+        self._state = recorder.state
+        self._driver = driver
+        self._nodes = nodes
+        self._bundles = bundles
+        self._exchange = HeaderExchange(recorder, driver, nodes)
+        self._environment: Environment | None = None
+        self._blocker: Blocker | None = None  # Why the latest attempt has failed.
+        self._restored_nodes: set[str] = set()  # Whose cordons an attempt has restored.
+        self._has_old_agent = False  # In the latest attempt.
+        self._lock = asyncio.Lock()
+        self._has_tried = asyncio.Event()
+
+    def guard_driver(self) -> Driver:
+        return cast(Driver, GuardedDriver(self._driver, self._prepare_effect, self._exchange))
+
+    def guard_nodes(self, nodes: NodeApi) -> NodeApi:
+        return cast(NodeApi, GuardedNodes(nodes, self._prepare_effect))
+
+    async def run(self, environment: Environment) -> None:
+        """Run until cancelled. Start it before the executor. Raises StaleEpochError."""
+        self._environment = environment
+        if self._state.recovery.is_outdated:
+            self._recorder.submit(records.JournalRestored())
+        while not self._exchange.is_writable:
+            with contextlib.suppress(BlockedError):
+                await self.require_recovery_complete(is_optional=True)
+            if not self._exchange.is_writable:
+                self._has_tried.set()
+                await asyncio.sleep(RETRY_INTERVAL_S)
+        self._has_tried.set()
+        await self._exchange.run()
+
+    async def wait_for_first_attempt(self) -> None:
+        await wait_for_event(self._has_tried, _START_TIMEOUT_S)
+
+    async def require_recovery_complete(self, *, is_optional: bool = False) -> None:
+        """Compare the journal with the headers, if that is due. Raises BlockedError.
+
+        With `is_optional`, a fleet gets no ID while a node has hitless 0.2.1, whose server would
+        exit at that entry.
+        """
+        async with self._lock:
+            limit = self._state.max_format_version or JOURNAL_FORMAT_VERSION
+            if self._exchange.is_writable or limit < JOURNAL_FORMAT_VERSION:
+                return
+            subject = "is restored"
+            try:
+                finding = await self._read_headers()
+                if operation := finding.fleet.operation:
+                    subject = adoption.describe_operation(operation)
+                await self._adopt_finding(finding)
+                is_delayed = self._state.max_format_version or (is_optional and self._has_old_agent)
+                if not (self._state.recovery.fleet_id or is_delayed):
+                    self._recorder.submit(records.FleetRegistered(uuid.uuid4().hex))
+                await self._recorder.commit()
+                self._blocker = None
+            except StaleEpochError:
+                raise
+            except DisagreementError as error:
+                self._blocker = error.blockers[0]
+                raise
+            except Exception as error:  # It must not end a leader, whose successor would fail too.
+                if not isinstance(error, ConnectionError | BlockedError | RefusedError):
+                    _log.exception("the comparison of the journal with the headers failed")
+                detail = f"{subject}; it cannot be adopted yet: {error}"
+                blocker = Blocker("journal_restored", "journal", detail)
+                self._blocker = blocker if self._state.is_restored else None
+                if isinstance(error, BlockedError) and not self._state.is_restored:
+                    raise
+                raise BlockedError(blocker) from None
+
+    def add_to_status(self, status: Status) -> Status:
+        if self._blocker is None or self._state.get_unfinished_operation():
+            return status
+        blockers = (*describe_blockers([self._blocker]), *status.blockers)
+        fields = (status.sequence, status.epoch, status.time, status.version, blockers)
+        return Status("paused", *fields, next_command="hitless release list")
+
+    @property
+    def is_writable(self) -> bool:
+        return self._exchange.is_writable
+
+    def list_runs(self) -> tuple[SchemaRun, ...] | None:
+        return self._state.recovery.schema_runs
+
+    async def save_runs(self, runs: tuple[SchemaRun, ...]) -> None:
+        await self._recorder.record(records.SchemaTableChanged(runs))
+
+    async def publish_runs(self) -> None:
+        await self._exchange.publish()
+
+    async def _prepare_effect(self, node: str | None) -> None:
+        """A job repairs one node towards the cloud's release, so it need not wait."""
+        if not self._exchange.is_writable and self._state.get_unfinished_operation():
+            await self.require_recovery_complete()
+        if self._exchange.is_writable:
+            if self._state.get_unfinished_operation() or node is None:
+                await self._exchange.publish()
+            if node:
+                await self._exchange.save_header(node)
+
+    async def _read_headers(self) -> Finding:
+        async def load_header(node: str) -> Header | None:
+            try:
+                return await self._nodes.load_header(node)
+            except UnknownMethodError:
+                self._has_old_agent = True
+                return None
+
+        async def load_or_block(node: str) -> Header | None:
+            return await call_with_retry(lambda: load_header(node), node, node_retry_s=0)
+
+        self._has_old_agent = False
+        names = [node.name for node in await self._driver.list_nodes()]
+        if not names:
+            raise BlockedError(Blocker("precondition_failed", "cloud", "has no node"))
+        replies, failures = await map_concurrently(load_or_block, names)
+        return comparison.compare_headers(self._state, replies, failures)
+
+    async def _restore_cordons(self, finding: Finding) -> None:
+        """Keep the cordons that the operator has added while the recovery was waiting."""
+        owners = {}
+        for node in finding.headers.keys() - self._restored_nodes:
+            header = finding.headers[node]
+            if header.is_converted or self._state.recovery.lacks_position(header.position):
+                owners[node] = header.node.cordons | self._exchange.list_added_cordons(node)
+        if owners:
+            await self._driver.restore_cordons(owners)
+            self._restored_nodes.update(owners)
+
+    async def _adopt_finding(self, finding: Finding) -> None:
+        state, driver, submit = self._state, self._driver, self._recorder.submit
+        assert self._environment is not None
+        if finding.lost_position and not state.is_restored:
+            if state.get_unfinished_operation() or state.maintenances:
+                node = max(finding.headers, key=lambda name: finding.headers[name].position)
+                await self._recorder.record(records.JournalOutdated(node))
+                raise StaleEpochError(f"the header of {node} has entries that the journal has lost")
+            submit(records.JournalRestored())
+            submit(records.DriverStateRestored("initial_release"))
+        if state.is_restored:
+            await driver.restore_version(
+                adoption.derive_version(finding.fleet) if finding.headers else None
+            )
+        await self._restore_cordons(finding)
+        version = await driver.get_version()
+        if state.is_restored or not state.cloud_release:
+            running = {item.release for item in await driver.list_members() if item.reachable}
+            comparison.check_releases(state, finding, version.contracted, running)
+        if state.is_restored:
+            attempt = adoption.Adoption(self._environment, self._bundles, finding)
+            if operation := adoption.select_operation(state, finding.fleet, version):
+                await attempt.adopt_operation(operation, version)
+            else:
+                await attempt.adopt_idle_fleet(version.contracted)
