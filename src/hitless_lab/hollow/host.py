@@ -1,6 +1,6 @@
 """Serves the node API for many hollow hosts: `python -m hitless_lab.hollow.host SHARD_FILE`.
 
-A hollow host switches in place between releases. It stores nothing and cannot reboot.
+A hollow host switches in place between releases. It stores nothing on disk and cannot reboot.
 """
 
 import asyncio
@@ -66,6 +66,7 @@ class HollowHost:
         self._serving: dict[str, HollowMember] = {}
         self._successors: dict[str, HollowMember] = {}
         self._steps: dict[str, asyncio.Future[StepOutcome]] = {}
+        self._header = msgspec.msgpack.encode(None)
         self._lock = asyncio.Lock()
         self._runtime_directory = directory / node.name
         self._runtime_directory.mkdir()
@@ -107,6 +108,11 @@ class HollowHost:
                 bundle = _open_bundle(request.content, self._shard.release_key)
                 self._bundles[bundle.manifest.release] = bundle
                 return None
+            case "save_header":
+                self._header = request.content
+                return None
+            case "load_header":
+                return msgspec.Raw(self._header)
             case "prepare" | "discard_successors":
                 async with self._lock:
                     await self._prepare_successors(request.release)
