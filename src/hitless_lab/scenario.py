@@ -264,6 +264,7 @@ class Churn(Strict, frozen=True):
 
 class Probes(Strict, frozen=True):
     fast_interval_ms: Positive = 10  # For the guests of a host in maintenance.
+    peer_interval_ms: Positive = 10  # Of the fast pings from another guest.
     ping_interval_s: Positive = 1
     echo_interval_s: Positive = 1  # On each connection.
 

@@ -55,6 +55,7 @@ class GuestSession:
         self.stopping = False
         self._echo_interval_s = probes.echo_interval_s
         self._ping_interval_s = probes.ping_interval_s
+        self._peer_interval_us = round(probes.peer_interval_ms * 1000)
         self.phase_s = phase_s
         self._first_echo_due = 0.0
         self._tasks = tasks
@@ -258,7 +259,7 @@ class GuestSession:
                 peer = self._peer
                 peer_id = peer.guest_id if peer else peer_id
                 address = int(ipaddress.IPv4Address(peer.address)) if peer else 0
-                interval_us = _SAMPLING_INTERVAL_US if peer else 0
+                interval_us = self._peer_interval_us if peer else 0
                 await self._exchange(connection, Operation.PROBE_PEER, address, interval_us)
             status = await self._sample_status(was_sampling, peer_id)
             settled_count = status.probe_received_count + status.probe_lost_count
