@@ -6,16 +6,17 @@ import random
 import socket
 import time
 import uuid
-from collections.abc import Collection
-from typing import Any
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from typing import Any, TypeVar
 
-import httpx
+import msgspec
 
 from hitless.orchestrator.runtime.calls import run_concurrently
+from hitless.rpc.http_client import HttpClient
+from hitless.rpc.tls import create_anonymous_context
 from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.checker.limits import TOGGLED_PORTS
-from hitless_lab.clients import create_api_client
-from hitless_lab.description import LabDescription, LabError, LabGuest
+from hitless_lab.description import LabDescription, LabError, LabGuest, LabTenant
 from hitless_lab.guest.protocol import (
     BULK_PORT,
     MAX_FLOW_COUNT,
@@ -27,7 +28,9 @@ from hitless_lab.guest.protocol import (
 )
 from hitless_lab.layout import Layout, PlannedGuest
 
+T = TypeVar("T")
 _CONNECTION_COUNT = 16
+_REQUEST_TIMEOUT_S = 10
 _RETRY_TIMEOUT_S = 60
 _FIRST_FILLER_PORT = 10_000
 SPARE_CONNECTION_COUNT = 14  # For volume requests, checks and the probes of new connections.
@@ -85,56 +88,69 @@ async def create_initial_guests(
     description: LabDescription, layout: Layout
 ) -> tuple[LabGuest, ...]:
     """Return once every create is accepted."""
-    group_ids: dict[str, str] = {}
-    guests: dict[str, LabGuest] = {}
-    async with create_api_client(description) as api:
-        for tenant in description.tenants:
-            path = f"/admin/tenants/{tenant.tenant_id}"
-            await _send_write(api, "PUT", path, {"token": tenant.token})
-        for plan in layout.guests:
-            if plan.group and plan.group not in group_ids:
-                body = {"name": plan.group, "scope": plan.group_scope}
-                tenant_id = description.tenants[plan.tenant_index].tenant_id
-                group = await _send_write(api, "POST", "/v1/groups", body, tenant_id)
-                group_ids[plan.group] = group["id"]
-    remaining = iter(layout.guests)
+    api = HttpClient(description.api_url, create_anonymous_context(description.authority))
+    tenants, group_ids, guests = description.tenants, dict[str, str](), dict[str, LabGuest]()
 
-    async def create_guests() -> None:
-        async with create_api_client(description) as api:
-            for plan in remaining:
-                workload = create_workload(description.scenario.seed, plan)
-                body = build_create_body(plan, workload)
-                body |= {"host": plan.host, "group_id": group_ids.get(plan.group)}
-                tenant_id = description.tenants[plan.tenant_index].tenant_id
-                server = await _send_write(api, "POST", "/v1/servers", body, tenant_id)
-                guests[plan.name] = LabGuest(
-                    plan=plan,
-                    guest_id=server["id"],
-                    address=server["address"],
-                    floating_address=server["floating_address"],
-                    workload=workload,
-                    volume_id=server["volume_id"],
-                )
+    async def create_tenant(tenant: LabTenant) -> None:
+        path, body = f"/admin/tenants/{tenant.tenant_id}", {"token": tenant.token}
+        await _send_write(api, description, "PUT", path, body)
 
-    await run_concurrently(*(create_guests() for _ in range(_CONNECTION_COUNT)))
+    async def create_group(plan: PlannedGuest) -> None:
+        body, tenant = {"name": plan.group, "scope": plan.group_scope}, tenants[plan.tenant_index]
+        group = await _send_write(api, description, "POST", "/v1/groups", body, tenant)
+        group_ids[plan.group] = group["id"]
+
+    async def create_guest(plan: PlannedGuest) -> None:
+        workload = create_workload(description.scenario.seed, plan)
+        body, tenant = build_create_body(plan, workload), tenants[plan.tenant_index]
+        body |= {"host": plan.host, "group_id": group_ids.get(plan.group)}
+        server = await _send_write(api, description, "POST", "/v1/servers", body, tenant)
+        guests[plan.name] = LabGuest(
+            plan=plan,
+            guest_id=server["id"],
+            address=server["address"],
+            floating_address=server["floating_address"],
+            workload=workload,
+            volume_id=server["volume_id"],
+        )
+
+    with contextlib.closing(api):
+        await _run_on_each(create_tenant, tenants)
+        await _run_on_each(create_group, {g.group: g for g in layout.guests if g.group}.values())
+        await _run_on_each(create_guest, layout.guests)
     return tuple(guests[plan.name] for plan in layout.guests)
 
 
+async def _run_on_each(function: Callable[[T], Awaitable[None]], items: Iterable[T]) -> None:
+    remaining = iter(items)
+
+    async def run_remaining() -> None:
+        for item in remaining:
+            await function(item)
+
+    await run_concurrently(*(run_remaining() for _ in range(_CONNECTION_COUNT)))
+
+
 async def _send_write(
-    api: httpx.AsyncClient, method: str, path: str, body: dict[str, Any], tenant_id: str = ""
+    api: HttpClient,
+    description: LabDescription,
+    method: str,
+    path: str,
+    body: Mapping[str, object],
+    tenant: LabTenant | None = None,
 ) -> Any:
-    headers = {"Idempotency-Key": str(uuid.uuid4())} | (
-        {"X-Tenant": tenant_id} if tenant_id else {}
-    )
-    deadline = time.monotonic() + _RETRY_TIMEOUT_S
+    headers = f"Authorization: Bearer {description.admin_token}\r\n"
+    headers += f"Idempotency-Key: {uuid.uuid4()}\r\n"
+    headers += f"X-Tenant: {tenant.tenant_id}\r\n" if tenant else ""
+    content, deadline = msgspec.json.encode(body), time.monotonic() + _RETRY_TIMEOUT_S
     while True:
         try:
-            response = await api.request(method, path, json=body, headers=headers)
-            if response.is_success:
-                return response.json()
-            failure = f"{response.status_code} {response.text[:300]}"
-            is_retryable = "Retry-After" in response.headers
-        except httpx.TransportError as error:
+            response = await api.send_request(method, path, headers, content, _REQUEST_TIMEOUT_S)
+            if 200 <= response.status < 300:
+                return msgspec.json.decode(response.body)
+            failure = f"{response.status} {response.body[:300].decode(errors='replace')}"
+            is_retryable = response.retry_after_s is not None
+        except OSError as error:
             failure, is_retryable = repr(error), True
         if not is_retryable or time.monotonic() >= deadline:
             raise LabError(f"{method} {path} failed: {failure}")

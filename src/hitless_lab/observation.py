@@ -4,6 +4,7 @@ import asyncio
 import math
 import shutil
 import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -66,12 +67,13 @@ class Counters(NamedTuple):
 
 def _get_shard_count(description: LabDescription) -> int:
     scenario, guest_count = description.scenario, len(description.guests)
-    # The hosts in maintenance and as many upcoming ones get the fastest probes.
+    # The hosts in maintenance and as many upcoming ones get fast probes, and can be the densest.
     host_count = min(2 * scenario.upgrade.max_hosts_in_maintenance, scenario.fleet.host_count)
-    coarse_count = sum(guest.plan.coarse_probes for guest in description.guests)
-    fast_pings_per_s = coarse_count / LOOKAHEAD_INTERVAL_S + host_count * (
-        (guest_count - coarse_count) / scenario.fleet.host_count / SAMPLING_INTERVAL_S
-        + FINE_SAMPLE_SIZE * 1000 / scenario.probes.fast_interval_ms
+    counts = Counter(item.plan.host for item in description.guests if not item.plan.coarse_probes)
+    fast_interval_s = scenario.probes.fast_interval_ms / 1000
+    fast_pings_per_s = (guest_count - counts.total()) / LOOKAHEAD_INTERVAL_S + sum(
+        count / max(fast_interval_s, SAMPLING_INTERVAL_S) + FINE_SAMPLE_SIZE / fast_interval_s
+        for _, count in counts.most_common(host_count)
     )
     echo_count = scenario.guests.connection_count + _EXTRA_EXCHANGES_PER_ECHO_INTERVAL
     exchanges_per_s = guest_count * (
@@ -96,7 +98,9 @@ class Observation:
         self._directory = description.directory
         self._history = History()
         self._tasks = ObserverTasks(self._history)
-        self._observers = MachineObservers(description)
+        # For the workers: a region's guests would exceed the size of a call.
+        self._site = replace(description, guests=())
+        self._observers = MachineObservers(self._site)
         self._remote_shards: list[RemoteShard] = []
         self._settings: dict[Shard, dict[str, ProbeSetting]] = {}
         self._settings_selected = Signal()
@@ -112,6 +116,7 @@ class Observation:
         ]
         self._counters = Counters()
         self._started = 0.0
+        self._placements_listed = math.inf
         self._cpu_meter: CpuMeter | None = None
 
     async def start(self) -> None:
@@ -261,6 +266,7 @@ class Observation:
             load_stopped,
             are_placements_listed,
             {node.name: node.machine for node in nodes},
+            self._placements_listed,
         )
         save_history(history, self._directory, "run")
         await self.close()
@@ -281,7 +287,7 @@ class Observation:
             self._history.observer_errors.append(f"{machine.name} gave no evidence: {error}")
 
     async def _start_shard(self, index: int) -> Shard:
-        description = self._description
+        description = self._site
         if not description.probe_machine_count:
             name = f"guests-{index}"
             return await self._observers.start_worker(ProbeShard, description, name, self._tls)
@@ -291,9 +297,9 @@ class Observation:
         return shard
 
     async def _start_workers(self) -> None:
-        description, start_worker = self._description, self._observers.start_worker
+        description, start_worker = self._site, self._observers.start_worker
         observers = asyncio.ensure_future(self._observers.start())
-        loads = (start_worker(load[0], description, *load[1:]) for load in list_loads(description))
+        loads = [start_worker(x[0], description, *x[1:]) for x in list_loads(self._description)]
         (
             self._shards,
             self._bulk_loads,
@@ -302,7 +308,7 @@ class Observation:
             self._database_servers,
             self._journal,
         ) = await asyncio.gather(
-            asyncio.gather(*map(self._start_shard, range(_get_shard_count(description)))),
+            asyncio.gather(*map(self._start_shard, range(_get_shard_count(self._description)))),
             asyncio.gather(*loads),
             start_worker(ApiTraffic, description),
             start_worker(DatabaseObserver, self._directory, description.database),
@@ -326,11 +332,12 @@ class Observation:
         live_ids = self._population.guests.keys()
         while True:
             try:
+                listed = time.time()
                 placements = await self._traffic.call(ApiTraffic.fetch_placements)
             except Exception as error:
                 self._history.observer_errors.append(f"no final guest list: {error}")
                 return False
-            self._history.placements = placements
+            self._history.placements, self._placements_listed = placements, listed
             settled = self._selector.hosts_by_guest.keys() <= live_ids and not any(
                 item.status in ("pending", "starting", "deleting") for item in placements
             )

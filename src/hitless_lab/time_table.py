@@ -42,7 +42,7 @@ def _describe_run(report: Report, timing: Timing) -> Iterator[str]:
     hardware = "simulated" if report.simulated else f"{machine_count} machines, {cpu_count} CPUs"
     yield f"{report.scenario}: {report.host_count} hosts, {report.guest_count} guests; {hardware}"
     yield f"{report.result}, {report.final_state} after {timing.duration_s:.1f} s"
-    if bound_s := report.lower_bound_s:
+    if (bound_s := report.lower_bound_s) and report.final_state != "paused":
         yield (
             f"{timing.duration_s / bound_s:.2f} times the limit of {bound_s:.1f} s: each rebooted"
             " host's memory at its link's rate, plus its reboot, divided by the host limit"

@@ -6,6 +6,7 @@ import os
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from hitless_lab.checker.history import ControlRecord, ExchangeKind, Fault, load_history
 from hitless_lab.checker.verdict import build_report
@@ -120,3 +121,16 @@ async def test_control_records_its_own_stall_on_every_cpu(tmp_path):
     records = load_history(tmp_path).control_records
     assert [record.cpu for record in records] == cpus
     assert all(max(end - start for start, end in item.stalls) > 0.2 for item in records)
+
+
+@pytest.mark.parametrize(
+    ("final_state", "listed", "is_violation"),
+    [("paused", 22, False), ("paused", 27, True), ("finalized", 22, True)],
+)
+def test_migration_after_the_final_listing_is_missing_evidence(final_state, listed, is_violation):
+    history = create_history()
+    history.run.final_state, history.run.placements_listed = final_state, listed
+    history.placements[1] = replace(history.placements[1], host="host-1")
+    report = build_report(history)
+    assert any(item.promise == "A2" for item in report.violations) == is_violation
+    assert any("still migrated" in reason for reason in report.invalid_reasons) != is_violation

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from hitless_lab.checker.database import is_isolating
 from hitless_lab.checker.faults import API_RECOVERY_S, FaultModel
 from hitless_lab.checker.findings import MISSING_EVIDENCE, Delay, Finding, describe_missed_deadline
-from hitless_lab.checker.history import ApiCall, Attempt
+from hitless_lab.checker.history import ApiCall, Attempt, Placement
 from hitless_lab.checker.limits import (
     MAX_CREATE_DURATION_S,
     MAX_FAILOVER_OUTAGE_S,
@@ -21,6 +21,7 @@ from hitless_lab.checker.timeline import (
     Timeline,
     get_fault_end,
     get_fault_window,
+    get_lifetime,
     merge_intervals,
     overlaps_any,
 )
@@ -258,10 +259,27 @@ def check_final_records(timeline: Timeline, faults: FaultModel) -> Iterator[Find
             and (placement.status != "running" or len(hosts_running) > 1)
         ):
             continue  # The fault still holds up its create, delete or migration.
+        if placement and guest and _has_moved_since_listing(timeline, placement):
+            detail = f"guest {guest_id} still migrated after its record was listed"
+            yield Finding(MISSING_EVIDENCE, end, detail, guest_id)
+            continue
         state = "deleted" if guest_id in deletes else "acknowledged" if guest else "unknown"
         record = f"the record {placement.status} on {placement.host}" if placement else "no record"
         detail = f"{state} guest {guest_id} has {record}, and processes on {hosts_running}"
         yield Finding("A2", end, detail, guest_id)
+
+
+def _has_moved_since_listing(timeline: Timeline, placement: Placement) -> bool:
+    """A pause lets open drains finish, which can outlast the wait for the final records."""
+    start, end = timeline.run.placements_listed, timeline.run.finished
+    processes = timeline.guest_processes.get(placement.id, [])
+    return (
+        timeline.run.final_state == "paused"
+        and overlaps_any(timeline.get_migration_intervals(placement.id), start, end)
+        and any(
+            p.node == placement.host and get_lifetime(p).overlaps(start, end) for p in processes
+        )
+    )
 
 
 def summarize_requests(timeline: Timeline) -> ApiFigures:

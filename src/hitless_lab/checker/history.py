@@ -360,6 +360,7 @@ class Run(msgspec.Struct):
     load_stopped: float = math.inf  # The final evidence is collected from then until `finished`.
     are_placements_listed: bool = True  # False if the API gave no final list of guests.
     machines: dict[str, int] = {}  # By node.
+    placements_listed: float = math.inf  # When the request for that final list was sent.
 
 
 class History(msgspec.Struct):

@@ -4,9 +4,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from hitless_lab.checker.faults import FaultModel
-from hitless_lab.checker.findings import Finding, describe_missed_deadline
+from hitless_lab.checker.findings import Delay, Finding, describe_missed_deadline
 from hitless_lab.checker.history import format_rule, format_translation
-from hitless_lab.checker.limits import MAX_RULE_DELAY_S, TOGGLED_PORTS
+from hitless_lab.checker.limits import MAX_RULE_DELAY_S, PING_TIMEOUT_S, TOGGLED_PORTS
 from hitless_lab.checker.timeline import Timeline, get_lifetime, overlaps_any
 
 _TOGGLED_RULES = [format_rule(protocol, port, port) for protocol, port in TOGGLED_PORTS]
@@ -52,7 +52,10 @@ def _check_changes(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             windows = faults.get_network_windows(guest_id)
             if change.reachable or not overlaps_any(windows, applied_at, applied_at):
                 detail = f"{name} is shown as applied, but has no effect"
-                yield Finding("G8", applied_at, detail, guest_id)
+                # Without an answer, the probe of a permitted port may only have been lost.
+                loss = Delay.from_duration(applied_at, PING_TIMEOUT_S, PING_TIMEOUT_S, "network")
+                delays = () if change.reachable else (loss._replace(is_loss=True),)
+                yield Finding("G8", applied_at, detail, guest_id, delays=delays)
 
 
 def _check_installed_rules(
