@@ -1,6 +1,8 @@
 """Delivers the source's decision, and the packets that reach it until every route has changed.
 
-If the migration network fails, the destination's fallback address takes its place.
+If the migration network fails, the destination's fallback address takes its place. A link
+that is only slow is kept, since each change of address repeats the batches in flight
+(journal/design/slow-peers.md).
 
 `merging.py` relies on the lengths and the timing of the batches.
 """
@@ -11,7 +13,9 @@ import contextlib
 import functools
 import itertools
 import logging
+import os
 import socket
+import struct
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -23,7 +27,11 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.protocol.link import Link
 from hitless_cloud.services.hypervisor.migration.protocol.messages import Accepted, Forward, Hello
 from hitless_cloud.services.hypervisor.migration.protocol.record import Record
-from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream, gather_or_cancel
+from hitless_cloud.services.hypervisor.migration.protocol.stream import (
+    STALL_TIMEOUT_S,
+    Stream,
+    gather_or_cancel,
+)
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 from hitless_cloud.services.network import udp_flows
 
@@ -36,7 +44,10 @@ _MARK_TIMEOUT_S = 0.03  # The guest is paused, and another process may hold the 
 _MIN_RETRY_S = 0.005
 _MAX_RETRY_S = 0.1
 _PROBE_INTERVAL_S = 0.05
-_PROBE_TIMEOUT_S = 0.25  # Leaves time for TCP to repeat one lost segment of the stream.
+_MIN_PROBE_TIMEOUT_S = 0.25  # Leaves time for TCP to repeat one lost segment of the stream.
+_MAX_PROBE_TIMEOUT_S = 4.0
+_MAX_BYTES_WITH_DECISION = 64 << 10  # A larger first batch follows the decision instead.
+_TCP_INFO_BYTES_ACKED = struct.Struct("=120xQ")
 _log = logging.getLogger(__name__)
 
 
@@ -47,13 +58,21 @@ def _exchange_batch(stream: Stream, packets: list[bytes], reply_count: int) -> N
             raise ConnectionError(f"the destination refused Forward: {reply}")
 
 
-def _is_reachable(address: str) -> bool:
+def _is_reachable(address: str, timeout_s: float) -> bool:
     """Return whether a kernel answers at `address`, however slow its hypervisor is."""
     try:
-        socket.create_connection(split_address(address), _PROBE_TIMEOUT_S).close()
+        socket.create_connection(split_address(address), timeout_s).close()
     except OSError as error:
         return isinstance(error, ConnectionError)
     return True
+
+
+def _open_connection(stream: Stream) -> socket.socket:
+    """Return a duplicate of the socket of `stream`, which then fails only without progress."""
+    connection = socket.socket(fileno=os.dup(stream.get_descriptor()))
+    connection.setsockopt(socket.SOL_TCP, socket.TCP_USER_TIMEOUT, int(STALL_TIMEOUT_S * 1000))
+    stream.disable_timeout()
+    return connection
 
 
 class MigrationRelay:
@@ -73,6 +92,9 @@ class MigrationRelay:
         self._record = record
         self._spool = spool
         self._stream: Stream | None = None
+        self._connection: socket.socket | None = None  # Of the stream in use.
+        self._probe_timeout_s = _MIN_PROBE_TIMEOUT_S
+        self._marking: asyncio.Task[None] | None = None
         self._active_until = 0.0
         self._retry_s = _MIN_RETRY_S
         self._delivered = asyncio.Event()
@@ -105,7 +127,7 @@ class MigrationRelay:
                 self._delivered.clear()
                 await self.wait_until_delivered(deadline - time.monotonic())
             await self._tasks.cancel()
-            self._task = None
+            self._task = self._marking = None
 
     async def _run(self) -> None:
         addresses = filter(None, (self._record.destination_address, self._fallback_address))
@@ -125,10 +147,11 @@ class MigrationRelay:
         stream = self._stream or await self._link.open_stream(address, self._record.peer, hello)
         self._retry_s = _MIN_RETRY_S
         try:
-            await self._mark_departed()
-            await self._forward_packets(stream)
+            with _open_connection(stream) as self._connection:
+                await self._mark_departed()
+                await self._forward_packets(stream)
         finally:
-            self._stream = None
+            self._stream = self._connection = None
             stream.close()
 
     async def _monitor_link(self, address: str) -> None:
@@ -138,19 +161,34 @@ class MigrationRelay:
             await asyncio.sleep(_PROBE_INTERVAL_S)
             if start_time is None or start_time != self._wait_start_time:
                 continue
-            if await asyncio.to_thread(_is_reachable, address):
-                await asyncio.sleep(_PROBE_TIMEOUT_S)  # Each probe waits in its accept queue.
+            acknowledged_size = self._read_acknowledged_size()
+            is_reachable = await asyncio.to_thread(_is_reachable, address, self._probe_timeout_s)
+            if is_reachable or acknowledged_size != self._read_acknowledged_size():
+                await asyncio.sleep(_MIN_PROBE_TIMEOUT_S)  # Each probe waits in its accept queue.
             elif start_time == self._wait_start_time:
+                # The round trip may be longer than this timeout.
+                self._probe_timeout_s = min(2 * self._probe_timeout_s, _MAX_PROBE_TIMEOUT_S)
                 raise ConnectionError(f"{address} is unreachable")
 
+    def _read_acknowledged_size(self) -> int:
+        if self._connection is None:
+            return 0
+        layout = _TCP_INFO_BYTES_ACKED
+        information = self._connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, layout.size)
+        return int(layout.unpack(information)[0])
+
     async def _mark_departed(self) -> None:
-        marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
-        await asyncio.wait([self._tasks.spawn_isolated(marking)], timeout=_MARK_TIMEOUT_S)
+        """Only once: each mark is an nftables transaction, which can block a thread for long."""
+        if self._marking is None:
+            marking = asyncio.to_thread(udp_flows.mark_departed, self._guest.spec.address)
+            self._marking = self._tasks.spawn_isolated(marking)
+            await asyncio.wait([self._marking], timeout=_MARK_TIMEOUT_S)
 
     async def _forward_packets(self, stream: Stream) -> None:
         spool = self._spool
         batch_lengths: collections.deque[int] = collections.deque()  # Sent, and not yet accepted.
         self._active_until = time.monotonic() + _ACTIVE_S
+        is_first = True
         while True:
             sent_count = sum(batch_lengths)
             self._guest.inbound.move_to_spool(spool, sent_count + BATCH_LENGTH - len(spool))
@@ -159,6 +197,9 @@ class MigrationRelay:
             elif not batch_lengths and time.monotonic() > self._active_until:
                 await asyncio.sleep(_IDLE_POLL_INTERVAL_S)
                 continue
+            if is_first and sum(map(len, packets)) > _MAX_BYTES_WITH_DECISION:
+                packets = []  # The destination starts the guest only after a whole `Forward`.
+            is_first = False
             batch_lengths.append(len(packets))
             is_full = len(packets) == BATCH_LENGTH
             reply_count = max(len(batch_lengths) - (_WINDOW_LENGTH - 1) * is_full, 0)
@@ -170,6 +211,6 @@ class MigrationRelay:
             if reply_count and (on_resume := self._on_resume):
                 self._on_resume = None
                 on_resume()
-            if not is_full:
+            if not is_full and not spool:
                 self._delivered.set()
                 await asyncio.sleep(0 if packets else _POLL_INTERVAL_S)
