@@ -79,6 +79,9 @@ class SlidingWindow:
     async def release(self, host):
         pass
 
+    def forget_obstacles(self):
+        pass
+
     def estimate_drain_s(self, host, scope):
         return 0
 

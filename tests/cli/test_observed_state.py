@@ -259,10 +259,13 @@ async def test_delayed_host_command_does_not_revert_a_later_one(command, opposit
                 await client.run_host_action(name, opposite)
             expected.append(await get_host_status())
 
-        expected, options = [], {"undo": False} if command == "defer" else {}
+        expected, options = (
+            [],
+            {"names": (name,), "undo": False} if command == "defer" else {"name": name},
+        )
         transport.lose_reply(f"/v1/hosts/{name}/{command}", run_opposite)
         with pytest.raises(ApiError, match="since this command began"):
-            await run_cli(transport, getattr(host, f"{command}_host"), name=name, **options)
+            await run_cli(transport, getattr(host, f"{command}_host"), **options)
         assert [await get_host_status()] == expected
 
 

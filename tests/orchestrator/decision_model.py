@@ -1,30 +1,34 @@
 """Drives `decide` without an event loop: actions end in a random order, with random outcomes."""
 
 import random
+import types
 
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.decide import decide
+from hitless.orchestrator.control.fleet import FleetReport
 from hitless.orchestrator.control.observations import (
     Failure,
     Instant,
     JobObservations,
     Observations,
     Outcome,
-    PassObservations,
+    RunObservations,
 )
 from hitless.orchestrator.control.pauses import get_pause_to_check, merge_failures
-from hitless.orchestrator.driver import Blocker, Guarantees
+from hitless.orchestrator.driver import Blocker, Guarantees, Node
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.planning.planner import build_plan
+from hitless.orchestrator.planning.survey import Survey
 from hitless.orchestrator.runtime.environment import Transition
 from tests.orchestrator.harness import ACTOR, create_world
 
 BUNDLES = create_world().bundles
 MANIFEST = BUNDLES["2"].manifest
+STATUS = types.SimpleNamespace(selected={})
 WINDOW_END = 4e9
 UNREACHABLE = Blocker("member_unreachable", "host-0/hypervisor", "sends no heartbeat")
 NO_CAPACITY = Blocker("insufficient_capacity", "general", "needs one more host")
@@ -84,6 +88,8 @@ class Model:
             if not maintenance.job:
                 self.releases[record.node] = self.state.operation.plan.target_release
         apply_entry(self.state, entry)
+        if (current := self.observed.current_run) and current.operation is self.state.operation:
+            current.apply_record(record)
 
     def start_operation(self, direction, policy):
         transition = Transition(direction, BUNDLES["1"], BUNDLES["2"])
@@ -97,7 +103,7 @@ class Model:
             decision = decide(self.state, self.observed, self.now)
             self._check_decision(self, decision)
             self._apply_decision(decision)
-            if not (decision.record or decision.pass_change or decision.refusal):
+            if not (decision.record or decision.run_change or decision.refusal):
                 break
         else:
             raise AssertionError(f"the decisions do not settle: {decision}")
@@ -105,7 +111,7 @@ class Model:
         self.now = Instant(self.now.monotonic_s + elapsed_s, self.now.unix_s + elapsed_s)
         running = [a for a in self._start_times if not isinstance(a, actions.FollowMigrations)]
         action = self.generator.choice(running or [None])
-        is_slow = isinstance(action, actions.MaintainNode | actions.AdoptMaintenance)
+        is_slow = isinstance(action, actions.MaintainNode)
         if action and not (is_slow and self.generator.random() < self.maintenance_delay_ratio):
             self._finish_action(action)
 
@@ -165,26 +171,27 @@ class Model:
         observed = self.observed
         if decision.record:
             self.submit(decision.record, decision.actor)
-        if observed.current_pass:
-            observed.current_pass.failures.clear()
+        if observed.current_run:
+            if not isinstance(decision.record, records.HostDeferred):
+                observed.current_run.failures.clear()
             for action in decision.discarded:
-                observed.current_pass.outcomes.pop(action, None)
-        if decision.pass_change == "start":
-            observed.current_pass = PassObservations(
-                self.state.operation, self.state.replan_sequence, self.now.monotonic_s, MANIFEST
+                observed.current_run.outcomes.pop(action, None)
+        if decision.run_change == "start":
+            observed.current_run = RunObservations(
+                self.state, self.state.operation, self.now.monotonic_s, MANIFEST
             )
-            observed.current_pass.has_signals = self.has_signals
-        elif decision.pass_change == "end":
-            for action in observed.current_pass.running:
+            observed.current_run.has_signals = self.has_signals
+        elif decision.run_change == "end":
+            for action in observed.current_run.running:
                 del self._start_times[action]
-            observed.current_pass = None
+            observed.current_run = None
         for action in decision.started:
             assert action not in self._start_times
             self._start_times[action] = self.now
             if isinstance(action, actions.JobAction):
                 observed.jobs.running.add(action)
             else:
-                observed.current_pass.record_start(action)
+                observed.current_run.record_start(action)
         if decision.refusal:
             observed.jobs.remove_request(decision.refusal[0])
 
@@ -193,13 +200,13 @@ class Model:
         if isinstance(action, actions.JobAction):
             self._finish_job_action(action)
             return
-        current, value = self.observed.current_pass, None
+        current, value, blockers = self.observed.current_run, None, ()
         if isinstance(action, actions.CheckHealth) or not self._draw_fault():
             value = self._perform(action)
         elif not action.is_speculative:
             reason = self.generator.choice(("member_unreachable", "step_failed"))
-            current.failures.append(Failure((Blocker(reason, action.subject, "has failed"),)))
-        current.record_outcome(action, Outcome(started, self.now.monotonic_s, value))
+            blockers = (Blocker(reason, action.subject, "has failed"),)
+        current.record_outcome(action, Outcome(started, self.now.monotonic_s, value), blockers)
 
     def _draw_fault(self, weight=1):
         return self.generator.random() < weight * self.fault_ratio
@@ -207,16 +214,14 @@ class Model:
     def _list_remaining(self, release):
         return [node for name, node in self.nodes.items() if self.releases[name] != release]
 
-    def _survey_role(self, role):
+    def _report_nodes(self, names, *, asks=True, lists=True):
         state = self.state
-        nodes = self._list_remaining(state.operation.plan.target_release)
-        names = [node.name for node in nodes if node.role == role]
         skipped = state.deferred_hosts | state.maintenances.keys()
-        deferred = [name for name in names if name in state.deferred_hosts]
-        return actions.PartSurvey(
-            tuple(self.nodes[name] for name in names if name not in skipped),
-            tuple(Blocker("member_version_mismatch", name, "is deferred") for name in deferred),
-        )
+        nodes = {name: Node(name, self.nodes[name].role, "") for name in names}
+        statuses = {name: STATUS for name in nodes if asks and name not in skipped}
+        remaining = self._list_remaining(state.operation.plan.target_release)
+        parts = {node.name: {node.role: node} for node in remaining if node.name in nodes}
+        return FleetReport(Survey(nodes, {}, statuses, {}), parts, {} if lists else None)
 
     def _perform(self, action):
         operation = self.state.operation
@@ -224,18 +229,20 @@ class Model:
             case actions.CheckHealth():
                 pause = get_pause_to_check(operation, self.now.unix_s)
                 return actions.Health((UNREACHABLE,) * self.is_unreachable, checked_pause=pause)
-            case actions.RunPreflight():
-                return actions.Inventory(MANIFEST.roles, None, {})
+            case actions.SurveyNodes(part=part):
+                return self._report_nodes(
+                    n for n in self.nodes if part in (None, self.nodes[n].role)
+                )
+            case actions.ListMembers():
+                return self._report_nodes(self.nodes, asks=False)
+            case actions.ObserveNodes(nodes=names):
+                return self._report_nodes(names, lists=False)
+            case actions.CheckWave() | actions.CheckChangedNodes():
+                return ()
             case actions.CheckSignals(gate="soak"):
                 return ()
             case actions.CheckPreconditions() | actions.CheckSignals():
                 return (UNMET,) * self._draw_fault()
-            case actions.StageRole(role=role):
-                return self._survey_role(role.name)
-            case actions.SurveyPart(part=part):
-                return self._survey_role(part)
-            case actions.CountRemainingNodes():
-                return len(self._list_remaining(operation.plan.target_release))
             case actions.AdvanceStep() if self._draw_fault(weight=10):
                 return actions.StepResult(False, (LOCKED,))
             case actions.AdvanceStep():
@@ -252,9 +259,11 @@ class Model:
             case actions.SelectDrain() if self._draw_fault(weight=10):
                 return actions.DrainChoice(blockers=(NO_CAPACITY,))
             case actions.SelectDrain(candidates=candidates, full_racks=full_racks):
-                hosts = [name for name in candidates if self.nodes[name].rack not in full_racks]
+                hosts = [
+                    name for name in dict(candidates) if self.nodes[name].rack not in full_racks
+                ]
                 return actions.DrainChoice(self.generator.choice([*hosts, *hosts, None]))
-            case actions.MaintainNode(node) | actions.AdoptMaintenance(node):
+            case actions.MaintainNode(node):
                 is_superseded = self.state.maintenances[node].operation_id != operation.operation_id
                 result = "abandoned" if is_superseded or self._draw_fault() else "completed"
                 self.submit(records.MaintenanceEnded(node, result))
@@ -265,7 +274,7 @@ class Model:
         if self.is_activation_harmful and "activate" in self.state.operation.soaks.start_times:
             self.is_activation_harmful = False
             self.submit(records.HarmFound("activate", (), (HARM,), (), ("activate",)))
-            self.observed.current_pass.failures.append(Failure((HARM,), needs_operator=True))
+            self.observed.current_run.failures.append(Failure((HARM,), needs_operator=True))
 
     def _finish_job_action(self, action):
         jobs, node = self.observed.jobs, self.nodes.get(action.subject)

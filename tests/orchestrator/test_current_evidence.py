@@ -226,7 +226,7 @@ async def test_pause_during_the_last_step_holds_the_operation(is_finished):
         action = actions.AdvanceStep(last_step, operation.plan.steps[-1])
         if is_finished:
             action = actions.ClearPreferredHosts("operation")
-        running = cloud.orchestrator.executor.observed.current_pass.running
+        running = cloud.orchestrator.executor.observed.current_run.running
         await cloud.wait_until(lambda: action in running, interval_s=0.001)
         await cloud.orchestrator.pause(actor=ACTOR)
         await asyncio.sleep(60)

@@ -18,7 +18,6 @@ from tests.orchestrator.decision_model import Model, create_nodes, draw_policy
 SEEDS = range(60)
 # What may start while the operation is blocked: observations, and work that has begun already.
 ALLOWED_WHILE_BLOCKED = (
-    actions.AdoptMaintenance,
     actions.CheckHealth,
     actions.CheckPreconditions,
     actions.CheckSignals,
@@ -26,10 +25,12 @@ ALLOWED_WHILE_BLOCKED = (
     actions.CollectEvidence,
     actions.FollowMigrations,
     actions.JobAction,
+    actions.ListMembers,
+    actions.ObserveNodes,
     actions.SaveRestoredBundle,
     actions.SelectDrain,
     actions.StopEvidence,
-    actions.SurveyPart,
+    actions.SurveyNodes,
     actions.UndoStep,
 )
 # Written by the orchestrator of release 0.1.0 in its simulator: an upgrade with two pauses, and a
@@ -100,7 +101,7 @@ def check_order(model, decision):
 
 
 def check_blocked(model, decision):
-    state, current = model.state, model.observed.current_pass
+    state, current = model.state, model.observed.current_run
     pause = state.operation.pause
     if decision.blockers:
         assert pause or isinstance(decision.record, records.Paused)
@@ -124,7 +125,9 @@ def check_blocked(model, decision):
     assert type(decision.record) not in starts
     is_locked = pause and {item.reason for item in pause.blockers} == {"schema_lock_timeout"}
     allowed = (*ALLOWED_WHILE_BLOCKED, *[actions.AdvanceStep] * bool(is_locked))
-    assert all(isinstance(action, allowed) for action in decision.started), decision
+    for action in decision.started:
+        is_adoption = isinstance(action, actions.MaintainNode) and action.node is None
+        assert is_adoption or isinstance(action, allowed), decision
 
 
 def check_purity(model, decision):

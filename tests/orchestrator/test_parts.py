@@ -318,10 +318,14 @@ async def test_hold_before_the_last_components_has_no_blocker():
         assert leader.get_status().blockers == ()
 
 
-async def test_hold_before_the_last_components_reports_a_reverted_one():
+async def test_hold_before_the_last_components_repairs_a_reverted_one(monkeypatch):
+    monkeypatch.setattr("hitless.orchestrator.control.surveys._IDLE_LISTING_INTERVAL_S", 0.05)
     async with start_cloud(boundary=STEPS[-1]) as cloud, cloud.run_leader() as leader:
         await leader.apply("2", POLICY, actor=ACTOR)
         await wait_for_state(leader, "ready_to_finalize")
-        cloud.router.selected["node-1"]["handed"] = "1"
-        await leader.executor.jobs._scanner._list_unconfirmed_nodes("1")  # As a scan does.
-        assert [item.subject for item in leader.get_status().blockers] == ["node-1"]
+        await asyncio.sleep(0.2)
+        expected = dict(cloud.router.selected["node-1"])
+        others = tuple(name for name in ORDER if name != "handed")
+        assert (await cloud.router.switch("node-1", "revert", "1", others)).state == "succeeded"
+        await wait_until(lambda: cloud.router.selected["node-1"] == expected)
+        assert leader.get_status().blockers == ()

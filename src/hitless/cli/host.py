@@ -109,18 +109,23 @@ def _format_pool_usage(hosts: list[Host]) -> list[str]:
 
 
 @host.command("defer")
-@click.argument("name")
-@click.option("--undo", is_flag=True, help="Return the host to the plan.")
+@click.argument("names", nargs=-1, required=True, metavar="NAME...")
+@click.option("--undo", is_flag=True, help="Return the hosts to the plan. They have to answer.")
 @pass_client
-async def defer_host(client: OperatorClient, name: str, undo: bool) -> None:
-    """Skip a host for now. It still blocks activation."""
-    await client.run_host_action(name, "undefer" if undo else "defer", await client.get_status())
-    if undo:
-        status = await client.get_status()
-        is_planned = status.started_at is not None and status.finished_at is None
-        click.echo(f"{name} is back in the plan." if is_planned else f"{name} is up to date.")
-    else:
-        click.echo(f"{name} is deferred. Activation needs: hitless host defer --undo {name}")
+async def defer_host(client: OperatorClient, names: tuple[str, ...], undo: bool) -> None:
+    """Skip hosts for now. They still block activation."""
+    if len(names) > 1 and not undo:  # A misspelled name must not leave the command half done.
+        hosts = {item.name for item in await client.list_hosts()}
+        if unknown := [name for name in names if name not in hosts]:
+            raise click.UsageError(f"no host is named {', '.join(map(repr, unknown))}")
+    status = await client.get_status()
+    is_planned = status.started_at is not None and status.finished_at is None
+    for name in names:
+        await client.run_host_action(name, "undefer" if undo else "defer", status)
+        if undo:
+            click.echo(f"{name} is back in the plan." if is_planned else f"{name} is up to date.")
+        else:
+            click.echo(f"{name} is deferred. Activation needs: hitless host defer --undo {name}")
 
 
 @host.command("postpone-reboot")

@@ -65,7 +65,7 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
         lines += _format_section("Features", features)
     if plan.forecast:
         lines += _format_section("Forecast", _format_forecast(plan, plan.forecast))
-        if expected := describe_blockers(plan.forecast.blockers):
+        if expected := describe_blockers(plan.forecast.blockers, resume_command="apply"):
             lines += ["", *format_blockers(expected, title="Expected to pause")]
     if plan.blockers:
         title = "Blocked" if plan.direction == "upgrade" else "Already failing"

@@ -7,26 +7,27 @@ The type parameter is the type of its result.
 
 import dataclasses
 from collections.abc import Collection, Mapping
-from typing import Generic, Literal, TypeVar
+from typing import ClassVar, Generic, Literal, TypeVar
 
+from hitless.orchestrator.control.fleet import FleetReport
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.plan import NodePlan, PlanStep
 from hitless.orchestrator.model.signals import SignalGate
-from hitless.orchestrator.planning.survey import Survey
 from hitless.protocol.manifest import Role
 
 T = TypeVar("T")
 Done = Literal[True]
-# "reverted": the checks pass, but a node no longer runs the target, so a new pass must switch it.
-NodeCheck = Literal[True, "reverted"]
+NodeCheck = tuple[str, ...]  # The checks pass, except that these nodes no longer run the target.
 RequestKind = Literal["update", "switch", "reboot", "drain", "rebalance"]
 
 
 @dataclasses.dataclass(frozen=True)
 class Action(Generic[T]):
     subject: str  # A step, a part or a node. An unexpected exception is reported under it.
+    # Its value outlasts a resume. Any other is a check, which is then repeated, as a failure is.
+    is_lasting: ClassVar[bool] = False
 
     @property
     def is_speculative(self) -> bool:
@@ -40,7 +41,8 @@ class Health:
     # "outage": the driver raised ConnectionError. "refusal": it raised BlockedError.
     kind: Literal["findings", "outage", "refusal"] = "findings"
     has_failed_dependency: bool = False
-    reverted_nodes: frozenset[str] = frozenset()  # They run the source release after activation.
+    # Their members are unreachable, and could not register if they ran the source release.
+    suspect_nodes: frozenset[str] = frozenset()
     checked_pause: records.Paused | None = None  # The transient pause that this check may end.
     node_agent_blockers: tuple[Blocker, ...] = ()  # Of the nodes that `checked_pause` names.
 
@@ -61,38 +63,59 @@ class CommitStart(Action[Done]):
 
 
 @dataclasses.dataclass(frozen=True)
-class Inventory:
-    roles: tuple[Role, ...]
-    survey: Survey
-    remaining: Mapping[str, NodePlan]  # By name: the nodes that differ from the target.
+class SurveyNodes(Action[FleetReport]):
+    """List the members, and ask the node agents of the role of `part`, or else all."""
+
+    is_lasting = True
+    part: str | None = None
 
 
 @dataclasses.dataclass(frozen=True)
-class RunPreflight(Action[Inventory]):
-    pass
+class ConfirmFleet(SurveyNodes):
+    """Survey all nodes before the step `subject`, which needs each on the target."""
+
+    is_lasting = False
+
+
+@dataclasses.dataclass(frozen=True)
+class ListMembers(Action[FleetReport]):
+    """List the nodes and their members, and ask no node agent."""
+
+    @property
+    def is_speculative(self) -> bool:
+        return True  # The health check reports an outage.
+
+
+@dataclasses.dataclass(frozen=True)
+class ObserveNodes(Action[FleetReport]):
+    is_lasting = True
+    revision: int | None  # Of the cache in which `nodes` are stale. None for the unreachable ones.
+    nodes: tuple[str, ...] = dataclasses.field(compare=False)
+
+
+SURVEY_FLEET = SurveyNodes("preflight")
+LIST_MEMBERS = ListMembers("survey")
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckRelease(Action[Done]):
+    is_lasting = True
 
 
 @dataclasses.dataclass(frozen=True)
 class CheckPreconditions(Action[tuple[Blocker, ...]]):
-    inventory: Inventory = dataclasses.field(compare=False)
+    pass
 
 
 @dataclasses.dataclass(frozen=True)
-class PartSurvey:
-    ready_nodes: tuple[NodePlan, ...]  # Those that have to change and answer, in name order.
-    deferred: tuple[Blocker, ...] = ()  # Deferred hosts that keep the step unfinished.
-
-
-@dataclasses.dataclass(frozen=True)
-class StageRole(Action[PartSurvey]):
+class StageRole(Action[Done]):
+    is_lasting = True
     role: Role
-    inventory: Inventory = dataclasses.field(compare=False)
-    keeps_last_node: bool = dataclasses.field(compare=False)
 
 
 @dataclasses.dataclass(frozen=True)
 class PreferChangedHosts(Action[Done]):
-    inventory: Inventory = dataclasses.field(compare=False)
+    pass
 
 
 @dataclasses.dataclass(frozen=True)
@@ -106,21 +129,8 @@ class SaveRestoredBundle(Action[Done]):
 
 
 @dataclasses.dataclass(frozen=True)
-class SurveyPart(Action[PartSurvey]):
-    """Find the nodes of `part` that were added or reverted since its backlog was filled."""
-
-    part: str
-    keeps_last_node: bool = dataclasses.field(compare=False)
-
-
-@dataclasses.dataclass(frozen=True)
 class VerifyPlatforms(Action[Done]):
     """Run `reboot.verify` on the nodes again, and ping their services."""
-
-
-@dataclasses.dataclass(frozen=True)
-class CountRemainingNodes(Action[int]):
-    pass
 
 
 @dataclasses.dataclass(frozen=True)
@@ -155,7 +165,7 @@ class _Preparation(Action[T]):
 
 @dataclasses.dataclass(frozen=True)
 class PrestartSuccessors(_Preparation[Done]):
-    pass
+    is_lasting = True
 
 
 @dataclasses.dataclass(frozen=True)
@@ -171,7 +181,9 @@ class RecordBaseline(_Preparation[Baseline]):
 
 @dataclasses.dataclass(frozen=True)
 class FollowMigrations(Action[Done]):
-    """Run the drain planner until the pass ends."""
+    """Run the drain planner until the run ends."""
+
+    is_lasting = True
 
 
 @dataclasses.dataclass(frozen=True)
@@ -196,20 +208,11 @@ class SelectDrain(Action[DrainChoice]):
 
 @dataclasses.dataclass(frozen=True)
 class MaintainNode(Action[records.MaintenanceResult]):
-    """Take a node from its MaintenanceStarted to its MaintenanceEnded."""
+    """Run the node's state machine until its maintenance ends or is blocked."""
 
-    node: NodePlan = dataclasses.field(compare=False)
-
-
-@dataclasses.dataclass(frozen=True)
-class AdoptMaintenance(Action[records.MaintenanceResult]):
-    """Continue a maintenance that an earlier pass has started."""
-
-    is_deferred: bool = dataclasses.field(compare=False)
-
-    @property
-    def is_speculative(self) -> bool:
-        return self.is_deferred
+    is_lasting = True
+    # With which it has just been admitted. None adopts the maintenance of an earlier action.
+    node: NodePlan | None = dataclasses.field(default=None, compare=False)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -223,14 +226,14 @@ class WaitForGuest(Action[bool]):
 
 @dataclasses.dataclass(frozen=True)
 class RecordWaveBaselines(Action[Done]):
-    wave_index: int
+    started_at: float  # Of the soak.
 
 
 @dataclasses.dataclass(frozen=True)
 class CheckWave(Action[NodeCheck]):
     """Repeat the gates of all completed hosts."""
 
-    wave_index: int
+    started_at: float  # Of the soak.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -249,6 +252,7 @@ class FindCordonedHosts(Action[frozenset[str]]):
 
 @dataclasses.dataclass(frozen=True)
 class CommitSoakStart(CommitStart):
+    is_lasting = True
     started_at: float
 
 
@@ -272,6 +276,7 @@ class Evidence:
 class CollectEvidence(Action[Evidence]):
     """Analyze the samples since the previous collection, and report harm as a failure."""
 
+    is_lasting = True
     unreachable_nodes: frozenset[str] = dataclasses.field(default=frozenset(), compare=False)
     is_outage: bool = dataclasses.field(default=False, compare=False)
 
@@ -283,6 +288,8 @@ class RecordEvidence(Action[Done]):
 
 @dataclasses.dataclass(frozen=True)
 class StopEvidence(Action[Done]):
+    is_lasting = True
+
     @property
     def is_speculative(self) -> bool:
         return True  # A rollback must not wait for the failed release to remove a probe.
@@ -314,7 +321,7 @@ class DrainTarget:
 
 @dataclasses.dataclass(frozen=True)
 class JobAction(Action[None]):
-    """Belongs to no operation, so it outlives a pass. Its result goes to JobObservations."""
+    """Belongs to no operation, so it outlives a run. Its result goes to JobObservations."""
 
     request: JobRequest | None = None  # Fails with the action.
 

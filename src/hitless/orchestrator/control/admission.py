@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from hitless.orchestrator.control import actions, canaries, soaks, waves
 from hitless.orchestrator.control.actions import Baseline, DrainChoice
 from hitless.orchestrator.control.draft import Draft
+from hitless.orchestrator.control.fleet import Backlog
 from hitless.orchestrator.control.limits import (
     Occupancy,
     estimate_change_s,
@@ -13,7 +14,6 @@ from hitless.orchestrator.control.limits import (
     find_window_blocker,
     get_occupancy,
 )
-from hitless.orchestrator.control.observations import Backlog
 from hitless.orchestrator.control.pauses import (
     CHECK_INTERVAL_S,
     get_health,
@@ -32,22 +32,20 @@ _FOLLOW_MIGRATIONS = actions.FollowMigrations("drain planner")
 
 
 def adopt_maintenances(draft: Draft) -> None:
-    """Continue the maintenances of earlier passes, also during a pause: they hold their slots."""
-    state, backlogs = draft.state, draft.observed.backlogs
+    """Continue each maintenance that no action runs, also during a pause: it has its slot."""
+    state = draft.state
     for node, maintenance in state.maintenances.items():
-        start = maintenance.start
-        if maintenance.job or (start.role in backlogs and node in backlogs[start.role].admitted):
+        start, action = maintenance.start, actions.MaintainNode(node)
+        if maintenance.job or draft.is_running(action):
             continue
         if _waits_for_dependencies(draft, get_role_name(start.role)):
             continue
         if start.runs_guests and start.strategy in DRAIN_SCOPES:
             draft.observe(_FOLLOW_MIGRATIONS)
-        if maintenance.is_suspended and (
-            maintenance.has_actions or node not in state.deferred_hosts
-        ):
+        is_deferred = node in state.deferred_hosts
+        if maintenance.is_suspended and (maintenance.has_actions or not is_deferred):
             continue
-        action = actions.AdoptMaintenance(node, node in state.deferred_hosts)
-        if action.is_deferred:
+        if is_deferred:
             draft.repeat(action, CHECK_INTERVAL_S)
         else:
             draft.observe(action)
@@ -192,6 +190,8 @@ def _select_drain(
 
 def _admit_node(draft: Draft, occupancy: Occupancy, node: NodePlan, drain_s: float) -> None:
     operation = draft.operation
+    if node.name in draft.observed.fleet.stale:
+        return
     duration_s = drain_s + estimate_change_s(operation.plan, node)
     blocker = find_window_blocker(operation, draft.now.unix_s, node.name, duration_s)
     if blocker and not operation.is_holding:  # A reverted host is repaired at any time.

@@ -2,7 +2,7 @@
 
 from hitless.orchestrator.control.actions import FindCordonedHosts
 from hitless.orchestrator.control.draft import Draft
-from hitless.orchestrator.control.observations import Backlog
+from hitless.orchestrator.control.fleet import Backlog
 from hitless.orchestrator.model.state import Operation
 
 

@@ -8,6 +8,7 @@ from hitless.orchestrator.control.draft import Decision, Draft
 from hitless.orchestrator.control.limits import is_halted
 from hitless.orchestrator.control.observations import Instant, Observations
 from hitless.orchestrator.control.steps import advance_steps
+from hitless.orchestrator.control.surveys import observe_fleet
 from hitless.orchestrator.model.state import JournalState
 
 
@@ -19,7 +20,7 @@ def decide(state: JournalState, observed: Observations, now: Instant) -> Decisio
     `prepare_ahead_count`, and not on the size of the fleet.
     """
     operation_decision = _decide_operation(state, observed, now)
-    if operation_decision.record or operation_decision.pass_change:
+    if operation_decision.record or operation_decision.run_change:
         return operation_decision
     job_decision = jobs.decide_jobs(state, observed.jobs, now)
     if job_decision.record:
@@ -33,20 +34,17 @@ def decide(state: JournalState, observed: Observations, now: Instant) -> Decisio
 
 
 def _decide_operation(state: JournalState, observed: Observations, now: Instant) -> Decision:
-    operation, current = state.get_unfinished_operation(), observed.current_pass
+    operation, current = state.get_unfinished_operation(), observed.current_run
     if current is None:
-        return Decision(pass_change="start" if operation and not observed.is_suspended else None)
+        return Decision(run_change="start" if operation and not observed.is_suspended else None)
     if current.operation is not operation:
-        return Decision(pass_change="end")
-    if (
-        observed.is_suspended
-        or current.is_outdated
-        or current.replan_sequence != state.replan_sequence
-    ):
-        return Decision(pauses.merge_failures(operation, current.failures), pass_change="end")
+        return Decision(run_change="end")
+    if observed.is_suspended or current.needs_restart:
+        return Decision(pauses.merge_failures(operation, current.failures), run_change="end")
     is_stopped = operation.pause or current.failures or is_halted(state, operation, observed.jobs)
     draft = Draft(state, current, now, may_start=pauses.is_healthy(current) and not is_stopped)
     pauses.monitor_health(draft)
+    observe_fleet(draft)
     soaks.monitor_evidence(draft)
     if soaks.revert_harm(draft):
         draft.may_start = False
@@ -56,4 +54,4 @@ def _decide_operation(state: JournalState, observed: Observations, now: Instant)
     # A change of the pause overrides everything else, so no action starts beside a new blocker.
     if record := pauses.decide_pause(draft, observed.jobs):
         return Decision(record, blockers=tuple(draft.blockers))
-    return Decision(pass_change="end") if draft.ends_pass else draft.build_decision()
+    return Decision(run_change="end") if draft.ends_run else draft.build_decision()

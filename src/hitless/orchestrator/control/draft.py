@@ -5,7 +5,7 @@ import math
 from typing import Any, Literal, TypeVar
 
 from hitless.orchestrator.control.actions import Action, JobRequest
-from hitless.orchestrator.control.observations import Instant, Outcome, PassObservations
+from hitless.orchestrator.control.observations import Instant, Outcome, RunObservations
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.state import JournalState
@@ -19,8 +19,8 @@ class Decision:
 
     record: records.Record | None = None
     actor: str = ""  # Of `record`.
-    # "end" cancels all actions of the pass.
-    pass_change: Literal["start", "end"] | None = None
+    # "end" cancels all actions of the run.
+    run_change: Literal["start", "end"] | None = None
     discarded: tuple[Action[Any], ...] = ()  # Their outcomes are outdated.
     started: tuple[Action[Any], ...] = ()
     refusal: tuple[JobRequest, str] | None = None
@@ -32,7 +32,7 @@ class Draft:
     """Collects one decision about the operation. It never changes the inputs."""
 
     def __init__(
-        self, state: JournalState, observed: PassObservations, now: Instant, *, may_start: bool
+        self, state: JournalState, observed: RunObservations, now: Instant, *, may_start: bool
     ) -> None:
         self.state = state
         self.observed = observed
@@ -40,7 +40,7 @@ class Draft:
         self.now = now
         self.may_start = may_start  # The fleet is healthy, and no pause or job stops new work.
         self.record: records.Record | None = None
-        self.ends_pass = False
+        self.ends_run = False
         self.started: dict[Action[Any], None] = {}
         self.discarded: list[Action[Any]] = []
         self.blockers: list[Blocker] = []

@@ -1,25 +1,23 @@
 """What the executor has observed since the journal's state was recorded.
 
-A decision only reads these. The executor changes them through the `record_` methods, which perform
+A decision only reads these. The executor changes them through the methods here, which perform
 no I/O. They index the fleet, so that no decision has to iterate over it.
 """
 
-import collections
 import dataclasses
 from collections.abc import Iterable
 from typing import Any, Generic, NamedTuple, TypeVar
 
-import msgspec
-
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.actions import Action, Health, JobRequest
+from hitless.orchestrator.control.fleet import Backlog, FleetCache, FleetReport
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES, DrainScope
+from hitless.orchestrator.model.blockers import get_subject_node
+from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES
 from hitless.orchestrator.model.plan import NodePlan
-from hitless.orchestrator.model.state import Operation
-from hitless.orchestrator.planning.planner import order_nodes
-from hitless.protocol.manifest import Manifest, Role
+from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.protocol.manifest import Manifest
 
 T = TypeVar("T")
 
@@ -45,170 +43,248 @@ class Failure:
 
 
 @dataclasses.dataclass
-class Backlog:
-    """The nodes of one part that wait for their maintenance."""
+class RunObservations:
+    """Of one leader's run of the operation. A resume, a deferral or a fault changes only a part."""
 
-    part: str
-    role: Role
-    total_count: int = 0
-    # Those without a drain, in order. A dict would scan its deleted entries to find the first.
-    queue: collections.OrderedDict[str, NodePlan] = dataclasses.field(
-        default_factory=collections.OrderedDict
-    )
-    rack_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
-    # The same nodes, drained or not, by hardware class.
-    classes: dict[str, dict[str, NodePlan]] = dataclasses.field(default_factory=dict)
-    drain_nodes: dict[str, NodePlan] = dataclasses.field(default_factory=dict)
-    drain_scopes: dict[str, DrainScope] = dataclasses.field(default_factory=dict)
-    admitted: set[str] = dataclasses.field(default_factory=set)  # Until their action returns.
-    # The nodes whose speculative preparation has started.
-    prestarted: set[str] = dataclasses.field(default_factory=set)
-    baselined: set[str] = dataclasses.field(default_factory=set)
-    running_prestart_count: int = 0
-    reverted: set[str] = dataclasses.field(default_factory=set)  # They have lost their change.
-
-    @property
-    def waiting_count(self) -> int:
-        return len(self.queue) + len(self.drain_nodes)
-
-    def add_node(self, node: NodePlan) -> None:
-        self.classes.setdefault(node.hardware_class, {})[node.name] = node
-        if node.runs_guests and node.strategy in DRAIN_SCOPES:
-            self.drain_nodes[node.name] = node
-            self.drain_scopes[node.name] = DRAIN_SCOPES[node.strategy]
-        else:
-            self.queue[node.name] = node
-            self.rack_counts[node.rack] += 1
-
-    def admit_node(self, node: NodePlan) -> None:
-        del self.classes[node.hardware_class][node.name]
-        if not self.classes[node.hardware_class]:
-            del self.classes[node.hardware_class]
-        if self.drain_nodes.pop(node.name, None):
-            del self.drain_scopes[node.name]
-        else:
-            del self.queue[node.name]
-            self.rack_counts[node.rack] -= 1
-            if not self.rack_counts[node.rack]:
-                del self.rack_counts[node.rack]
-        self.admitted.add(node.name)
-        self.reverted.discard(node.name)
-        self.prestarted.discard(node.name)
-        self.baselined.discard(node.name)
-
-
-@dataclasses.dataclass
-class PassObservations:
-    """Of one attempt to finish the operation. A new pass starts with none of them."""
-
+    state: JournalState = dataclasses.field(repr=False)
     operation: Operation
-    replan_sequence: int  # Of the journal's state, when the pass started.
     started_s: float
     manifest: Manifest | None  # Of the newer release; None if its bundle is missing.
     has_signals: bool = False
-    is_outdated: bool = False  # A command has changed the fleet after its last record.
-    running: set[Action[Any]] = dataclasses.field(default_factory=set)
+    needs_restart: bool = False  # A record has outdated all of this.
+    fleet: FleetCache = dataclasses.field(init=False)
+    running: dict[Action[Any], int] = dataclasses.field(default_factory=dict)  # Fleet's revisions.
+    outdated: set[Action[Any]] = dataclasses.field(default_factory=set)  # Of the running ones.
     outcomes: dict[Action[Any], Outcome[Any]] = dataclasses.field(default_factory=dict)
     failures: list[Failure] = dataclasses.field(default_factory=list)  # Since the last decision.
     health: Outcome[Health] | None = None
     unhealthy_since_s: float = 0
-    backlogs: dict[str, Backlog] = dataclasses.field(default_factory=dict)  # By part.
     reserving_hosts: set[str] = dataclasses.field(default_factory=set)
     # The drain selections that are running, and that a maintenance has ended during.
     outdated_selections: set[Action[Any]] = dataclasses.field(default_factory=set)
-    completed_nodes: set[str] = dataclasses.field(default_factory=set)  # By this pass.
-    has_initial_harm: bool = dataclasses.field(init=False)
+    blocking_nodes: set[str] = dataclasses.field(default_factory=set)  # That the pause has named.
 
     def __post_init__(self) -> None:
-        self.has_initial_harm = self.operation.soaks.has_harm
+        self.fleet = FleetCache(self.state, self.operation)
 
-    def inherit_soak_starts(self, previous: "PassObservations") -> None:
-        """Their monotonic times, since the wall clock may have jumped."""
+    @property
+    def backlogs(self) -> dict[str, Backlog]:
+        return self.fleet.backlogs
+
+    def inherit_soak_starts(self, previous: "RunObservations") -> None:
+        """Keep the soaks' monotonic start times, since the wall clock may have jumped."""
         self.outcomes |= {
             action: outcome
             for action, outcome in previous.outcomes.items()
             if isinstance(action, actions.CommitSoakStart) and outcome.value
         }
 
+    def apply_record(self, record: records.Record) -> None:
+        """Forget what `record` outdates. The journal's state has it already."""
+        fleet = self.fleet
+        match record:
+            case records.StepsReordered() | records.FinalizeRequested():
+                self.needs_restart = True
+            case records.Paused(blockers):
+                for node in set(map(get_subject_node, blockers)) - self.blocking_nodes:
+                    self.blocking_nodes.add(node)
+                    fleet.invalidate_node(node)
+            case records.Resumed():
+                self._resume()
+            case records.StepUndone():
+                self.discard_checks()
+            case records.HarmFound():
+                self._retry_nodes(self.state.maintenances)
+            case records.MaintenanceStarted(node, part):
+                fleet.withdraw_node(node)
+                fleet.attempted_nodes.add(node)
+                for preparation in (actions.PrestartSuccessors, actions.RecordBaseline):
+                    for is_required in (False, True):
+                        self.outcomes.pop(preparation(node, part, is_required), None)
+                self._discard_drain_choices(only_empty=False)
+            case records.MaintenanceEnded(node):
+                fleet.invalidate_node(node)
+                if actions.MaintainNode(node) not in self.running:  # It was a job.
+                    self._discard_failures()
+                    self.discard_checks()
+            case records.HostDeferred(node, True):
+                fleet.withdraw_node(node)
+                fleet.statuses.pop(node, None)
+                self._reconsider_node(node)
+            case records.ManualCommand("host remove", node):
+                fleet.remove_node(node)
+                self._reconsider_node(node)
+            case records.HostDeferred(node) | records.RebootPending(node):
+                fleet.invalidate_node(node)
+                self._reconsider_node(node)
+            case records.PlatformObserved(node):
+                fleet.invalidate_node(node)
+
+    def discard_checks(self) -> None:
+        """Have the steps repeat their checks. Nothing is cancelled, and no node is surveyed."""
+        for action, outcome in list(self.outcomes.items()):
+            if outcome.value is not None and not action.is_lasting:
+                del self.outcomes[action]
+        self.outdated.update(action for action in self.running if not action.is_lasting)
+
     def record_start(self, action: Action[Any]) -> None:
-        self.running.add(action)
+        self.running[action] = self.fleet.advance_revision()
         match action:
             case actions.PrestartSuccessors(node, part):
                 self.backlogs[part].prestarted.add(node)
                 self.backlogs[part].running_prestart_count += 1
             case actions.RecordBaseline(node, part):
                 self.backlogs[part].baselined.add(node)
-            case actions.MaintainNode(name, node):
-                backlog = self.backlogs[node.role]
-                if name in backlog.drain_nodes:
+            case actions.MaintainNode(name, NodePlan(runs_guests=True, strategy=strategy)):
+                if strategy in DRAIN_SCOPES:
                     self.reserving_hosts.add(name)
-                backlog.admit_node(node)
-                for preparation in (actions.PrestartSuccessors, actions.RecordBaseline):
-                    for is_required in (False, True):
-                        self.outcomes.pop(preparation(name, node.role, is_required), None)
-                self._discard_drain_choices(only_empty=False)
+            case actions.ObserveNodes(revision=int(), nodes=nodes):
+                self.fleet.stale |= dict.fromkeys(nodes, True)
 
-    def record_outcome(self, action: Action[Any], outcome: Outcome[Any]) -> None:
-        self.running.remove(action)
+    def record_failure(self, failure: Failure) -> None:
+        if blockers := tuple(filter(self._is_relevant, failure.blockers)):
+            self.failures.append(Failure(blockers, failure.needs_operator))
+
+    def record_outcome(
+        self, action: Action[Any], outcome: Outcome[Any], blockers: tuple[Blocker, ...] = ()
+    ) -> None:
+        revision, value = self.running.pop(action), outcome.value
+        is_deferred = action.subject in self.state.deferred_hosts
         self.outcomes[action] = outcome
-        value = outcome.value
+        if blockers and not (is_deferred and isinstance(action, actions.MaintainNode)):
+            self.record_failure(Failure(blockers))
+            if not (any(map(self._is_relevant, blockers)) or is_deferred):
+                del self.outcomes[action]  # It succeeds without the nodes that it has named.
+        if action in self.outdated:
+            self.outdated.remove(action)
+            if value is not None and not isinstance(action, actions.CheckHealth):
+                del self.outcomes[action]
         match action:
             case actions.CheckHealth():
                 self._record_health(outcome)
             case actions.PrestartSuccessors(part=part):
                 self.backlogs[part].running_prestart_count -= 1
-            case actions.StageRole(role=role) if value:
-                parts = self.manifest.list_parts(role.name) if self.manifest else [role.name]
-                self.backlogs |= {part: Backlog(part, role) for part in parts}
-                self._fill_backlog(role.name, value.ready_nodes)
-            case actions.SurveyPart(part=part) if value and value.ready_nodes:
-                self._fill_backlog(part, value.ready_nodes)
-                del self.outcomes[action]  # Another survey follows those nodes.
+            case actions.StageRole(role=role) if value and self.manifest:
+                parts = self.manifest.list_parts(role.name)
+                self.backlogs.update({part: Backlog(part, role) for part in parts})
+                if not self.manifest.services:  # Otherwise each part's step begins with a survey.
+                    self.fleet.open_backlog(role.name)
+            case _ if isinstance(value, FleetReport):
+                self._record_report(action, value, revision)
+            case actions.CheckWave() | actions.CheckChangedNodes() if value:
+                self.outcomes.pop(action, None)
+                for node in value:
+                    self.fleet.invalidate_node(node)
             case actions.SelectDrain() if action in self.outdated_selections:
                 self.outdated_selections.remove(action)
                 if value and value.is_empty:
-                    del self.outcomes[action]
+                    self.outcomes.pop(action, None)
             case actions.MaintainNode(name, node):
                 self.reserving_hosts.discard(name)
                 if value:
                     del self.outcomes[action]
                     self._end_maintenance(node, value)
-            case actions.AdoptMaintenance(name) if value:
-                if value == "completed":
-                    self.completed_nodes.add(name)
+
+    def _resume(self) -> None:
+        check = self.outcomes.get(actions.CheckPreconditions("preflight"))
+        if check and check.value:  # The operator may have replaced the bundle of any node.
+            self.outcomes.pop(actions.SURVEY_FLEET, None)
+        self.needs_restart |= self.manifest is None
+        self.health = None
+        for node in self.blocking_nodes:
+            self.fleet.invalidate_node(node)
+        self.blocking_nodes.clear()
+        self._retry_nodes(self.state.maintenances)
+        self._discard_failures()
+        self.discard_checks()
+
+    def _reconsider_node(self, node: str) -> None:
+        """The operator or the failure budget has changed what is expected of `node`."""
+        self._retry_nodes([node])
+        self._discard_failures()
+        self._filter_health()
+        failures, self.failures = self.failures, []
+        for failure in failures:
+            self.record_failure(failure)
+
+    def _retry_nodes(self, nodes: Iterable[str]) -> None:
+        for node in nodes:
+            self.outcomes.pop(actions.MaintainNode(node), None)
+
+    def _discard_failures(self) -> None:
+        """Have the failed actions repeated, except the maintenances."""
+        for action, outcome in list(self.outcomes.items()):
+            if outcome.value is None and not isinstance(action, actions.MaintainNode):
                 del self.outcomes[action]
-                self._discard_drain_choices(only_empty=True)
+                for node in action.nodes if isinstance(action, actions.ObserveNodes) else ():
+                    self.fleet.invalidate_node(node)
+
+    def _is_relevant(self, blocker: Blocker) -> bool:
+        """An action may have started before its unreachable node was deferred or removed."""
+        node, state = get_subject_node(blocker), self.state
+        is_removed = node in state.removed_nodes and node not in self.fleet.nodes
+        is_exempt = node in state.deferred_hosts or (is_removed and node not in state.maintenances)
+        return not (is_exempt and blocker.reason == "member_unreachable")
+
+    def _record_report(self, action: Action[Any], report: FleetReport, revision: int) -> None:
+        fleet, outcome = self.fleet, self.outcomes.get(action)
+        added = fleet.apply_report(report, revision)
+        if isinstance(action, actions.SurveyNodes) and action.part:
+            if added := added + fleet.open_backlog(action.part):
+                del self.outcomes[action]  # Another survey follows those nodes.
+        elif action == actions.SURVEY_FLEET and outcome:
+            self.outcomes[actions.LIST_MEMBERS] = outcome
+        elif isinstance(action, actions.ObserveNodes) and action.revision is not None:
+            del self.outcomes[action]
+            for node in action.nodes:  # An overlapping report may have outdated this one.
+                if fleet.stale.get(node):
+                    fleet.invalidate_node(node)
+        self._filter_health()
+        if added:
+            self._discard_drain_choices(only_empty=True)
+        if any(map(self._has_passed_part, {node.role for node in added})):
+            self.discard_checks()
+
+    def _has_passed_part(self, part: str) -> bool:
+        """Whether later steps may have relied on the nodes of `part`."""
+        return f"role:{part}" in self.operation.finished_steps
 
     def _record_health(self, outcome: Outcome[Health]) -> None:
         previous = self.health
         if previous and previous.started.monotonic_s > outcome.started.monotonic_s:
             return
         self.health = outcome
-        old, new = previous and previous.value, outcome.value
+        for node in outcome.value.suspect_nodes if outcome.value else ():
+            if node not in self.fleet.stale and node not in self.fleet.unreachable:
+                self.fleet.invalidate_node(node)
+        self._filter_health()
+        old, new = previous and previous.value, self.health.value
         if not (old and old.blockers and new and new.kind == old.kind):
             self.unhealthy_since_s = outcome.finished_s
 
-    def _fill_backlog(self, part: str, nodes: tuple[NodePlan, ...]) -> None:
-        backlog, operation = self.backlogs[part], self.operation
-        for node in order_nodes(nodes, operation.policy.canary_hosts):
-            hardware_class = operation.soaks.get_class(node.name)
-            backlog.add_node(msgspec.structs.replace(node, hardware_class=hardware_class))
-            if (change := operation.soaks.changes.get(node.name)) and change.role == part:
-                backlog.reverted.add(node.name)
-        planned_count = sum(node.role == backlog.role.name for node in operation.plan.nodes)
-        backlog.total_count = max(planned_count, len(nodes))
+    def _filter_health(self) -> None:
+        """A reverted node cannot register, so it stays unreachable until it is switched again."""
+        if self.health and (health := self.health.value) and health.blockers:
+            reverted = set(filter(self.fleet.runs_earlier_release, health.suspect_nodes))
+            blockers = tuple(
+                item
+                for item in health.blockers
+                if self._is_relevant(item) and get_subject_node(item) not in reverted
+            )
+            value = dataclasses.replace(health, blockers=blockers)
+            self.health = dataclasses.replace(self.health, value=value)
 
-    def _end_maintenance(self, node: NodePlan, result: records.MaintenanceResult) -> None:
-        backlog = self.backlogs[node.role]
-        backlog.admitted.remove(node.name)
-        if result == "completed":
-            self.completed_nodes.add(node.name)
-        else:
-            # Without a pause, the cause is a guest that allows no handoff.
-            if node.runs_guests and node.strategy == "switch" and not self.operation.pause:
-                node = msgspec.structs.replace(node, strategy="partial_drain")
-            backlog.add_node(node)
+    def _end_maintenance(self, node: NodePlan | None, result: records.MaintenanceResult) -> None:
+        """The node is stale since its MaintenanceEnded."""
         self._discard_drain_choices(only_empty=True)
+        if node is None or self.manifest is None:
+            return
+        if result == "completed" and not self.manifest.services:
+            self.fleet.complete_node(node.name)
+        is_switch = node.runs_guests and node.strategy == "switch"
+        has_cause = self.operation.pause or not self.fleet.is_available(node.name)
+        if result == "abandoned" and is_switch and not has_cause:
+            self.fleet.drained_hosts.add(node.name)  # A guest without handoff has arrived.
 
     def _discard_drain_choices(self, *, only_empty: bool) -> None:
         """The spare memory has changed. With `only_empty` it has grown, so a chosen host fits."""
@@ -254,6 +330,6 @@ class JobObservations:
 @dataclasses.dataclass
 class Observations:
     jobs: JobObservations
-    current_pass: PassObservations | None = None
-    # The previous pass is still being fenced, or a command is replacing the operation.
+    current_run: RunObservations | None = None
+    # The previous run is still being fenced, or a command is replacing the operation.
     is_suspended: bool = False

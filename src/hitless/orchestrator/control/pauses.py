@@ -6,7 +6,7 @@ from hitless.orchestrator.control.actions import CheckHealth, Health
 from hitless.orchestrator.control.deferrals import list_hosts_to_defer
 from hitless.orchestrator.control.draft import Draft
 from hitless.orchestrator.control.limits import has_active_job
-from hitless.orchestrator.control.observations import Failure, JobObservations, PassObservations
+from hitless.orchestrator.control.observations import Failure, JobObservations, RunObservations
 from hitless.orchestrator.driver import Blocker, Member, PauseReason
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.blockers import get_subject_node
@@ -31,16 +31,16 @@ _REASONS_THAT_NEED_RESUME: frozenset[PauseReason] = frozenset(
 )
 
 
-def get_health(observed: PassObservations) -> Health | None:
+def get_health(observed: RunObservations) -> Health | None:
     return observed.health.value if observed.health else None
 
 
-def is_healthy(observed: PassObservations) -> bool:
+def is_healthy(observed: RunObservations) -> bool:
     health = get_health(observed)
     return health is not None and not health.blockers
 
 
-def list_findings(observed: PassObservations) -> tuple[Blocker, ...]:
+def list_findings(observed: RunObservations) -> tuple[Blocker, ...]:
     """Return the health check's blockers, except those of an outage that may be a failover."""
     health = get_health(observed)
     if health is None or (health.kind == "outage" and not _is_confirmed(observed)):
@@ -110,7 +110,7 @@ def monitor_health(draft: Draft) -> None:
 def decide_pause(draft: Draft, jobs: JobObservations) -> records.Record | None:
     """Return the record that starts, changes or ends the pause. `draft` has all steps' blockers."""
     operation, observed = draft.operation, draft.observed
-    # `roll_back` suspends the passes while it runs, so the command has failed, or its leader.
+    # `roll_back` suspends the run meanwhile, so the command has failed, or its leader.
     actor = operation.rollback_requested_by
     if actor is not None and draft.is_due(observed.started_s + _ROLLBACK_RETRY_TIMEOUT_S):
         detail = "requested a rollback, which did not start; repeat `hitless rollback`"
@@ -129,7 +129,7 @@ def decide_pause(draft: Draft, jobs: JobObservations) -> records.Record | None:
         if (merged := pause or operation.pause) and not merged.needs_resume:
             policy, nodes = operation.policy, operation.plan.nodes
             if hosts := list_hosts_to_defer(draft.state, policy, nodes, merged.blockers):
-                return records.HostDeferred(hosts[0], True)  # The next pass finds the others again.
+                return records.HostDeferred(hosts[0], True)  # The next decision has the others.
         if pause:
             return pause
     if health and operation.pause and health.checked_pause is operation.pause:
@@ -156,7 +156,7 @@ def _decide_transient_pause(
     return records.Resumed(operation.window_end)
 
 
-def _is_confirmed(observed: PassObservations) -> bool:
+def _is_confirmed(observed: RunObservations) -> bool:
     """Whether the latest health check has blockers, and they have lasted long enough."""
     outcome = observed.health
     if not (outcome and (health := outcome.value) and health.blockers):

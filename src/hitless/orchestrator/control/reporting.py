@@ -74,6 +74,8 @@ def build_status(
         or is_committed
         or operation.find_rollback_boundary()
     )
+    resume = "resume --window DURATION" if operation.needs_new_window(now) else "resume"
+    statuses = describe_blockers(blockers, can_roll_back=can_roll_back, resume_command=resume)
     planned_hosts = {node.name for node in plan.nodes if node.runs_guests}
     return Status(
         state=operation.state,
@@ -81,7 +83,7 @@ def build_status(
         epoch=epoch,
         time=now,
         version=version,
-        blockers=(*describe_blockers(blockers, can_roll_back=can_roll_back), *job_blockers),
+        blockers=(*statuses, *job_blockers),
         needs_resume=bool(pause and pause.needs_resume),
         next_command=_choose_next_command(operation, now),
         can_roll_back=can_roll_back,

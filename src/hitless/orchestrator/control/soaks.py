@@ -114,7 +114,7 @@ def may_end_soak(
     checked_s = math.inf
     if draft.is_due(end_s) and _require_evidence(draft, name, started_at):
         checked_s = _require_node_check(draft, check)
-    elif (result := draft.get_outcome(check)) and result.value:  # The soak is being extended.
+    elif (result := draft.get_outcome(check)) and result.value == ():  # The soak is extended.
         is_outdated = draft.now.monotonic_s - result.finished_s > _MAX_CHECK_AGE_S
         draft.discarded += [check] * is_outdated
     return monitor_soak_signals(draft, f"soak {name}", checked_s) and checked_s < math.inf
@@ -122,10 +122,10 @@ def may_end_soak(
 
 def _require_node_check(draft: Draft, check: actions.Action[actions.NodeCheck]) -> float:
     """Return when `check` has passed, or infinity."""
-    if not (draft.require(check) and (outcome := draft.get_outcome(check))):
-        return math.inf
-    draft.ends_pass |= outcome.value == "reverted"
-    return math.inf if outcome.value == "reverted" else outcome.finished_s
+    if not draft.observed.fleet.stale:  # One of them may have reverted.
+        draft.require(check)
+    outcome = draft.get_outcome(check)
+    return outcome.finished_s if outcome and outcome.value == () else math.inf
 
 
 def _require_evidence(draft: Draft, name: str, started_at: float) -> bool:
@@ -162,9 +162,6 @@ def _require_evidence(draft: Draft, name: str, started_at: float) -> bool:
 def revert_harm(draft: Draft) -> bool:
     """Restore the harmed nodes and undo the harmful steps. Return whether any remains."""
     state, soaks = draft.state, draft.operation.soaks
-    if _has_outdated_drain(draft):
-        draft.ends_pass |= not draft.is_running(_COLLECT)  # Which is still reporting the harm.
-        return True
     if not (soaks.harmed_nodes or soaks.harmful_steps):
         return False
     nodes = [node for node in soaks.list_nodes_to_restore() if node not in state.deferred_hosts]
@@ -178,18 +175,6 @@ def revert_harm(draft: Draft) -> bool:
             else:
                 draft.repeat(undo, EVIDENCE_INTERVAL_S)
     return bool(nodes or soaks.harmful_steps)
-
-
-def _has_outdated_drain(draft: Draft) -> bool:
-    """Whether a node is on its way to the harmful release. The next pass abandons it.
-
-    Its drain would otherwise hold the slot that a restore needs, or go on beside that restore.
-    """
-    return (
-        draft.operation.soaks.has_harm
-        and not draft.observed.has_initial_harm
-        and any(not (item.job or item.has_actions) for item in draft.state.maintenances.values())
-    )
 
 
 def _restore_node(draft: Draft, change: records.MaintenanceStarted) -> None:

@@ -10,6 +10,7 @@ from hitless.orchestrator.control.draft import Draft
 from hitless.orchestrator.control.limits import find_suspended_node, find_window_blocker, is_held
 from hitless.orchestrator.control.pauses import CHECK_INTERVAL_S, is_healthy
 from hitless.orchestrator.control.signals import require_step_signals
+from hitless.orchestrator.control.surveys import is_fleet_known
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import get_role_name
@@ -18,19 +19,18 @@ from hitless.orchestrator.model.plan import PlanStep, StepKind
 T = TypeVar("T")
 # None while a step is in progress. Afterwards, the deferred hosts that keep it unfinished.
 _Progress = tuple[Blocker, ...] | None
-# Every pass repeats these steps: they compare the fleet with the target, and change what differs.
+# These steps stay in force once finished: they change whatever differs from the target again.
 # The driver repeats a backfill only if a node of the old release may have written behind it.
-_CONVERGING_KINDS = ("preflight", "stage", "role", "last_node", "migrate")
+_NODE_KINDS = ("role", "last_node")
+_CONVERGING_KINDS = ("preflight", "stage", *_NODE_KINDS, "migrate")
 _KINDS_THAT_NEED_CONVERGENCE = ("activate", "commit_contract", "verify")
 _PRECONDITION_INTERVAL_S = 5.0
 _CONVERGENCE_INTERVAL_S = 30.0
-_PREFLIGHT = actions.RunPreflight("preflight")
-_HOLD = actions.CommitStart("hold")
 
 
 def advance_steps(draft: Draft) -> None:
     operation = draft.operation
-    results: dict[str, tuple[Blocker, ...]] = {}  # Of the steps that this pass has ended.
+    results: dict[str, tuple[Blocker, ...]] = {}  # Of the steps that have nothing left to do.
     for step in operation.plan.steps:
         if (
             _may_follow(draft, step.after, results)
@@ -46,7 +46,6 @@ def advance_steps(draft: Draft) -> None:
         and (not operation.is_rollback or draft.observe(actions.SaveRestoredBundle("operation")))
     ):
         draft.propose(records.OperationFinished(operation.rules.result))
-    draft.ends_pass |= _has_reverted_node(draft)
 
 
 def _may_follow(
@@ -83,7 +82,8 @@ def _start_step(draft: Draft, step: PlanStep, commit: actions.CommitStart) -> No
     operation = draft.operation
     if not _fits_window(draft, step):
         return
-    if _needs_convergence(step) and not _require_convergence(draft, step):
+    is_changing_nodes = step.kind in _NODE_KINDS and step.name in operation.started_steps
+    if _needs_convergence(step) and not is_changing_nodes and not _require_convergence(draft, step):
         return
     if step.name in operation.started_steps:
         draft.start(commit)
@@ -107,41 +107,28 @@ def _needs_convergence(step: PlanStep) -> bool:
 
 
 def _require_convergence(draft: Draft, step: PlanStep) -> bool:
-    """Check the whole fleet again. If a node has changed since its step, start a new pass."""
+    """Check the whole fleet again. If a node has changed since its step, that step reopens."""
     if not draft.require(actions.CheckHealth(step.name)):
         return False
     if step.ends_rollback and not draft.require(actions.VerifyPlatforms(step.name)):
         return False
     if step.kind not in _KINDS_THAT_NEED_CONVERGENCE:
         return True
-    if (remaining_count := draft.require(actions.CountRemainingNodes(step.name))) is None:
-        return False
-    is_converged = not (remaining_count or draft.state.maintenances)
-    draft.ends_pass |= not is_converged
-    return is_converged
+    return bool(draft.require(actions.ConfirmFleet(step.name))) and _is_converged(draft)
 
 
-def _has_reverted_node(draft: Draft) -> bool:
-    """Whether a node runs the source release again, and no step of this pass will switch it."""
-    preflight, check = draft.get_outcome(_PREFLIGHT), draft.observed.health
-    if not (check and check.value and check.value.reverted_nodes and preflight and preflight.value):
-        return False
-    hold = draft.get_outcome(_HOLD) if draft.operation.is_holding else None
-    if check.started.monotonic_s < (hold or preflight).finished_s:
-        return False  # The node may have been switched since.
-    return hold is not None or any(
-        node not in preflight.value.remaining or node in draft.observed.completed_nodes
-        for node in check.value.reverted_nodes
-    )
+def _is_converged(draft: Draft) -> bool:
+    fleet = draft.observed.fleet
+    return not (fleet.remaining or fleet.stale or draft.state.maintenances)
 
 
 def _advance_preflight(draft: Draft, step: PlanStep) -> _Progress:
     operation = draft.operation
-    if (inventory := draft.require(_PREFLIGHT)) is None:
+    if not (draft.require(actions.CheckRelease(step.name)) and is_fleet_known(draft)):
         return None
     if operation.is_ready or not operation.rules.requires_whole_fleet:
         return ()
-    check = actions.CheckPreconditions(step.name, inventory)
+    check = actions.CheckPreconditions(step.name)
     if blockers := draft.observe(check):
         draft.blockers += blockers
         draft.repeat(check, _PRECONDITION_INTERVAL_S)
@@ -151,13 +138,11 @@ def _advance_preflight(draft: Draft, step: PlanStep) -> _Progress:
 
 def _advance_stage(draft: Draft, step: PlanStep) -> _Progress:
     """One role at a time, so that the first roles' successors start while the others are staged."""
-    inventory = draft.require(_PREFLIGHT)
-    assert inventory is not None
-    for role in inventory.roles:
-        keeps_last_node = _keeps_last_node(draft, role.name)
-        if not draft.require(actions.StageRole(step.name, role, inventory, keeps_last_node)):
+    assert draft.observed.manifest is not None  # CheckRelease has found the bundle.
+    for role in draft.observed.manifest.roles:
+        if not draft.require(actions.StageRole(step.name, role)):
             return None
-    return () if draft.require(actions.PreferChangedHosts(step.name, inventory)) else None
+    return () if draft.require(actions.PreferChangedHosts(step.name)) else None
 
 
 def _keeps_last_node(draft: Draft, part: str) -> bool:
@@ -169,21 +154,42 @@ def _keeps_last_node(draft: Draft, part: str) -> bool:
 
 def _advance_role(draft: Draft, step: PlanStep) -> _Progress:
     """The step ends when a survey finds nothing to do, since nodes can be added or reverted."""
-    state, backlog = draft.state, draft.observed.backlogs[step.subject]
-    survey = actions.SurveyPart(step.name, step.subject, _keeps_last_node(draft, step.subject))
-    if outcome := draft.get_outcome(survey):
-        return outcome.value.deferred if outcome.value else None
-    if backlog.waiting_count or find_suspended_node(state, backlog.role):
+    state, fleet, part = draft.state, draft.observed.fleet, step.subject
+    backlog, role = fleet.backlogs[part], get_role_name(part)
+    if backlog.waiting_count > _keeps_last_node(draft, part) or find_suspended_node(
+        state, backlog.role
+    ):
         admit_next_node(draft, backlog)
-    elif not backlog.admitted and not any(
-        get_role_name(item.start.role) == backlog.role.name and node not in state.deferred_hosts
+        return None
+    if any(fleet.nodes[node].role == role for node in fleet.stale) or any(
+        get_role_name(item.start.role) == role and node not in state.deferred_hosts
         for node, item in state.maintenances.items()
     ):
-        if needs_canary_soak(draft.operation, step.subject):
-            soaks.advance_step_soak(draft, f"role:{step.subject}")
-        else:
-            draft.start(survey)
+        return None
+    if needs_canary_soak(draft.operation, part):
+        soaks.advance_step_soak(draft, f"role:{part}")
+    elif draft.observe(actions.SurveyNodes(f"role:{part}", part)):
+        return _list_unfinished_nodes(draft, part)
     return None
+
+
+def _list_unfinished_nodes(draft: Draft, part: str) -> _Progress:
+    """The backlog of `part` is empty. Nothing confirms what a deferred host runs."""
+    state, fleet, operation = draft.state, draft.observed.fleet, draft.operation
+
+    def is_needed(node: str) -> bool:
+        if node not in fleet.nodes or fleet.nodes[node].role != get_role_name(part):
+            return False
+        is_remaining = part in fleet.remaining.get(node, ()) or node in state.maintenances
+        return is_remaining or operation.rules.requires_whole_fleet
+
+    if unreachable := list(filter(is_needed, fleet.unreachable)):
+        if not operation.rules.requires_whole_fleet:
+            draft.blockers += (item for node in unreachable for item in fleet.unreachable[node])
+        return None
+    detail = f"is deferred, so release {operation.plan.target_release} is unconfirmed"
+    deferred = sorted(filter(is_needed, state.deferred_hosts))
+    return tuple(Blocker("member_version_mismatch", node, detail) for node in deferred)
 
 
 def _advance_hold(draft: Draft, step: PlanStep) -> _Progress:
@@ -200,11 +206,11 @@ def _advance_cloud(draft: Draft, step: PlanStep) -> _Progress:
     """Repeat the step's action until the driver reports that it is done."""
     action = actions.AdvanceStep(step.name, step)
     if action.is_interruptible and draft.is_running(action):
-        # It may be waiting for a lock. The next pass finds out whether it has committed.
+        # It may be waiting for a lock. The next run finds out whether it has committed.
         draft.is_due(
             draft.now.monotonic_s + max(draft.operation.window_end - draft.now.unix_s, 1e-3)
         )
-        draft.ends_pass |= not _fits_window(draft, step)
+        draft.ends_run |= not _fits_window(draft, step)
     if (result := draft.require(action)) is None:
         return None
     if result.is_done:
@@ -233,10 +239,7 @@ def _may_retry_in_pause(draft: Draft, step: PlanStep) -> bool:
         return False
     if step.kind not in _KINDS_THAT_NEED_CONVERGENCE:
         return True
-    if (remaining_count := _refresh_check(draft, actions.CountRemainingNodes(step.name))) is None:
-        return False
-    draft.ends_pass |= remaining_count > 0
-    return not (remaining_count or draft.state.maintenances)
+    return bool(_refresh_check(draft, actions.ConfirmFleet(step.name))) and _is_converged(draft)
 
 
 def _refresh_check(draft: Draft, check: actions.Action[T]) -> T | None:

@@ -48,8 +48,8 @@ def advance_soak(draft: Draft) -> None:
             draft.propose(records.SoakStarted(index))
         return
     name = f"wave:{index + 1}"
-    check = actions.CheckWave("soak", index)
-    if draft.require(actions.RecordWaveBaselines("soak", index)) and soaks.may_end_soak(
+    check = actions.CheckWave("soak", soak_started_at)
+    if draft.require(actions.RecordWaveBaselines("soak", soak_started_at)) and soaks.may_end_soak(
         draft, name, soak_started_at, check
     ):
         draft.propose(records.SoakFinished(index))

@@ -2,9 +2,10 @@
 
     select_host -> (MaintenanceStarted) -> reserve -> drain -> ... -> release -> (MaintenanceEnded)
 
-The executor creates a planner for each pass: at the start, and after a crash, a resume or a change
-of direction. It cancels the previous pass first, so a new planner finds all that it needs through
-the driver. It repeats a call that raised ConnectionError.
+The executor creates a planner for each run: at the start, and after a crash or a change of
+direction. It cancels the previous run first, so a new planner finds all that it needs through the
+driver. A planner outlasts pauses and deferrals, and any one `reserve` or `drain` may be cancelled.
+It repeats a call that raised ConnectionError.
 """
 
 from collections.abc import Callable, Collection, Mapping
@@ -111,6 +112,9 @@ class DrainPlanner(Protocol):
 
     async def cancel_orphans(self) -> None:
         """Release the reservations that no drain will start. `run` begins with this."""
+
+    def forget_obstacles(self) -> None:
+        """A pause has ended, so refused destinations and guests get another attempt."""
 
     def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
         """How long `drain` is expected to take, for the host that `select_host` returned."""

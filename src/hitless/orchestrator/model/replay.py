@@ -6,15 +6,6 @@ from hitless.orchestrator.model import reboot_state, records, release_history
 from hitless.orchestrator.model.formats import upgrade_record
 from hitless.orchestrator.model.state import JournalError, JournalState, Maintenance, Operation
 
-_REPLAN_RECORDS = (
-    records.Resumed,
-    records.FinalizeRequested,
-    records.StepsReordered,
-    records.HostDeferred,
-    records.RebootPending,
-    records.StepUndone,
-)
-
 
 def apply_entry(state: JournalState, entry: records.Entry) -> None:
     """Advance `state`, or raise JournalError and leave it unchanged."""
@@ -114,8 +105,6 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
     state.recovery.apply_entry(entry)
     operation = state.get_unfinished_operation()
     state.may_have_probes = bool(operation and (state.may_have_probes or operation.is_analyzed))
-    if isinstance(record, _REPLAN_RECORDS):
-        state.replan_sequence = entry.sequence
 
 
 def _discard_progress(state: JournalState) -> None:
@@ -384,8 +373,6 @@ def _apply_to_maintenance(
             maintenance.failure = blockers
         case records.MaintenanceEnded(_, result):
             del state.maintenances[node]
-            if maintenance.job or maintenance.harm:
-                state.replan_sequence = entry.sequence
             operation = state.get_unfinished_operation()
             is_rolled_back = result == "completed" and operation and operation.is_rollback
             if (result == "restored" or is_rolled_back) and not maintenance.job:

@@ -152,7 +152,6 @@ class Operation:
 @dataclasses.dataclass
 class JournalState:
     sequence: int = 0
-    replan_sequence: int = 0  # Of the latest entry that outdates what a pass has observed.
     operation: Operation | None = None  # The latest, finished or not.
     # The following outlive an upgrade that turns into a rollback.
     maintenances: dict[str, Maintenance] = dataclasses.field(default_factory=dict)

@@ -17,8 +17,9 @@ HostState = Literal["idle", "pending", "in_maintenance", "completed", "deferred"
 
 
 REMEDIES: dict[PauseReason, str] = {
-    "member_unreachable": "Restore the process or its network. To go on with the other hosts, run"
-    " `hitless host defer HOST`; for a host that will not return, `hitless host remove HOST`.",
+    "member_unreachable": "Restore the process or its network, or run `hitless host remove NODE`"
+    " for a node that will not return. Only for a node that runs guests, `hitless host defer HOST`"
+    " lets the others go on.",
     "member_version_mismatch": "Run `hitless host defer --undo HOST` for a deferred host;"
     " otherwise `hitless node switch NODE --to RELEASE`, or remove the member.",
     "insufficient_capacity": "Add a host to the pool, free memory in it, or run"
@@ -45,6 +46,10 @@ _UNPAUSED_REMEDIES: dict[PauseReason, str] = {
     "step_failed": "Fix the cause (a node's log has more), then try again.",
     "guest_probe_failed": "Check the guests, then try again.",
     "signal_failed": "Correct the cause, then try again.",
+    "insufficient_capacity": "Add a host to the pool, free memory in it, or run"
+    " `hitless host uncordon HOST` for a host that `hitless host list` shows as cordoned.",
+    "migration_not_converging": "Try again when the guest writes less.",
+    "guest_not_migratable": "Have the guest unpinned, allowed a handoff, or deleted.",
 }
 _ROLLBACK_REMEDIES = dict.fromkeys(
     ("signal_failed", "step_failed", "api_unhealthy", "guest_probe_failed"),
@@ -60,12 +65,21 @@ class BlockerStatus(msgspec.Struct, frozen=True):
 
 
 def describe_blockers(
-    blockers: Iterable[Blocker], *, can_roll_back: bool = False, is_pause: bool = True
+    blockers: Iterable[Blocker],
+    *,
+    can_roll_back: bool = False,
+    is_pause: bool = True,
+    resume_command: str = "resume",
 ) -> tuple[BlockerStatus, ...]:
+    """`resume_command` stands for a plain `resume`, which the present state may refuse."""
+
     def get_remedy(reason: PauseReason) -> str:
         if not is_pause:
             return _UNPAUSED_REMEDIES.get(reason, REMEDIES[reason])
-        return REMEDIES[reason] + (_ROLLBACK_REMEDIES.get(reason, "") if can_roll_back else "")
+        remedy = REMEDIES[reason] + (_ROLLBACK_REMEDIES.get(reason, "") if can_roll_back else "")
+        if reason == "window_closing":
+            return remedy
+        return remedy.replace("`hitless resume", f"`hitless {resume_command}")
 
     return tuple(
         BlockerStatus(item.reason, item.subject, item.detail, get_remedy(item.reason))

@@ -152,7 +152,7 @@ class Orchestrator:
             epoch=self._recorder.epoch,
             now=self.environment.clock.get_time(),
             version=version,
-            findings=list_findings(observed.current_pass) if observed.current_pass else (),
+            findings=list_findings(observed.current_run) if observed.current_run else (),
             job_blockers=self.executor.jobs.list_blockers(),
             comparisons=self.executor.evidence.list_comparisons() if self.executor.evidence else (),
             removed_nodes=observed.jobs.removed_nodes,
@@ -220,7 +220,7 @@ class Orchestrator:
                         f"the upgrade to release {operation.newer_release} is running;"
                         f" run `hitless pause` before release {release} replaces it"
                     )
-            async with self.executor.suspend_passes():
+            async with self.executor.suspend_runs():
                 transition = await self._get_upgrade(release)
                 plan = await self._build_plan(transition, policy)
                 if plan.blockers:
@@ -254,8 +254,8 @@ class Orchestrator:
             self._check_boundary(operation)
             # Journaled first: if this command or this leader fails, the upgrade stays stopped.
             self._recorder.submit(records.ManualCommand("rollback", actor))
-            # No pass runs now, so the contract cannot commit between the check and the record.
-            async with self.executor.suspend_passes():
+            # While suspended, the contract cannot commit between the check and the record.
+            async with self.executor.suspend_runs():
                 await self._recorder.commit()
                 try:
                     plan = await self.create_rollback_plan(policy)

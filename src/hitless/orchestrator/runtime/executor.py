@@ -1,11 +1,12 @@
 """The one loop: it observes, calls `decide`, and starts or cancels the actions.
 
-A pass is one attempt to finish the operation, from the journal and from what it observes. A resume,
-a rollback and a crash all end it the same way: its actions are cancelled, and the next pass adopts
-what they had started.
+A run is one leader's work on one operation. It outlasts pauses, deferrals and faults. A crash, a
+change of the plan and `finalize` end it: its actions are cancelled, and the next run surveys the
+fleet and adopts what they had started.
 """
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import logging
@@ -15,14 +16,14 @@ from typing import Any, NoReturn
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.decide import decide
 from hitless.orchestrator.control.draft import Decision
+from hitless.orchestrator.control.fleet import FleetReport
 from hitless.orchestrator.control.observations import (
-    Backlog,
     Failure,
     Instant,
     JobObservations,
     Observations,
     Outcome,
-    PassObservations,
+    RunObservations,
 )
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
@@ -44,21 +45,21 @@ class Executor:
     def __init__(self, environment: Environment) -> None:
         self.environment = environment
         self.observed = Observations(JobObservations())
-        self.jobs = JobQueue(environment, self.observed.jobs, self.invalidate_pass)
+        self.jobs = JobQueue(environment, self.observed.jobs, self._discard_checks)
         self.evidence: EvidenceCollector | None = None  # Of the latest operation.
         self._recorder = environment.recorder
         self._tasks = asyncio.TaskGroup()
-        self._pass: _PassRunner | None = None
-        self._ended_pass: PassObservations | None = None
+        self._run: _OperationRun | None = None
+        self._ended_run: RunObservations | None = None
         self._suspension_count = 0
-        self._is_fenced = asyncio.Event()  # No request of an ended pass can take effect.
+        self._is_fenced = asyncio.Event()  # No request of an ended run can take effect.
         self._is_fenced.set()
 
     async def run(self) -> NoReturn:
         """Run until cancelled. Raises an exception group with StaleEpochError."""
         recorder, loop = self._recorder, asyncio.get_running_loop()
         self.observed.jobs.last_scan_s = loop.time()
-        with contextlib.closing(self.jobs):
+        with contextlib.closing(self.jobs), recorder.watch_records(self._apply_record):
             async with self._tasks:
                 try:
                     while True:
@@ -68,25 +69,28 @@ class Executor:
                             await asyncio.sleep(0)
                         await recorder.wait_for_change(revision, timeout_s + _TIMER_MARGIN_S)
                 finally:
-                    if self._pass:
-                        self._pass.cancel_actions()
-                    self._pass = self.observed.current_pass = None
+                    if self._run:
+                        self._run.cancel_actions()
+                    self._run = self.observed.current_run = None
 
     async def fence_driver(self) -> None:
         await self._recorder.retry_call(lambda: self.environment.driver.fence(self._recorder.epoch))
 
-    def invalidate_pass(self) -> None:
-        """Report a change of the fleet that no record follows, so that a new pass observes it."""
-        if self.observed.current_pass:
-            self.observed.current_pass.is_outdated = True
-            self._recorder.notify_change()
+    def _discard_checks(self) -> None:
+        """A job has moved guests, which no record about a node shows."""
+        if self.observed.current_run:
+            self.observed.current_run.discard_checks()
+
+    def _apply_record(self, record: records.Record) -> None:
+        if self._run and self._run.observed.operation is self._recorder.state.operation:
+            self._run.apply_record(record)
 
     @contextlib.asynccontextmanager
-    async def suspend_passes(self) -> AsyncIterator[None]:
-        """End the current pass, and start no other until the block ends."""
+    async def suspend_runs(self) -> AsyncIterator[None]:
+        """End the current run, and start no other until the block ends."""
         self._count_suspension(1)
         try:
-            while self._pass:
+            while self._run:
                 self._apply_next_decision()
             await self._is_fenced.wait()
             yield
@@ -95,9 +99,9 @@ class Executor:
 
     async def interrupt_schema_steps(self) -> None:
         """Return once no attempt that is waiting for a lock can commit."""
-        running = self.observed.current_pass.running if self.observed.current_pass else ()
+        running = self.observed.current_run.running if self.observed.current_run else ()
         if any(isinstance(item, actions.AdvanceStep) and item.is_interruptible for item in running):
-            async with self.suspend_passes():
+            async with self.suspend_runs():
                 pass
 
     def _count_suspension(self, change: int) -> None:
@@ -110,12 +114,12 @@ class Executor:
         decision = decide(self._recorder.state, self.observed, _get_instant(self.environment))
         if decision.record:
             self._recorder.submit(decision.record, decision.actor)
-        if self._pass:
-            self._pass.apply_decision(decision)
-        if decision.pass_change == "start":
-            self._start_pass()
-        elif decision.pass_change == "end":
-            self._end_pass()
+        if self._run:
+            self._run.apply_decision(decision)
+        if decision.run_change == "start":
+            self._start_run()
+        elif decision.run_change == "end":
+            self._end_run()
         for action in decision.started:
             if isinstance(action, actions.JobAction):
                 self._tasks.create_task(self.jobs.start_action(action))
@@ -123,13 +127,13 @@ class Executor:
             self.jobs.refuse_request(*decision.refusal)
         return decision.wake_s
 
-    def _start_pass(self) -> None:
+    def _start_run(self) -> None:
         operation = self._recorder.state.get_unfinished_operation()
         assert operation is not None
         environment = self.environment.select_for_release(operation.newer_release)
         if self.evidence is None or self.evidence.operation is not operation:
             self.evidence = EvidenceCollector(environment, operation)
-        self._pass = _PassRunner(
+        self._run = _OperationRun(
             environment,
             operation,
             self.observed.jobs,
@@ -137,20 +141,20 @@ class Executor:
             self._tasks,
             self._apply_next_decision,
         )
-        if self._ended_pass and self._ended_pass.operation is operation:
-            self._pass.observed.inherit_soak_starts(self._ended_pass)
-        self.observed.current_pass = self._pass.observed
+        if self._ended_run and self._ended_run.operation is operation:
+            self._run.observed.inherit_soak_starts(self._ended_run)
+        self.observed.current_run = self._run.observed
         self._recorder.notify_change()
 
-    def _end_pass(self) -> None:
-        assert self._pass is not None
-        cancelled_tasks, self._ended_pass = self._pass.cancel_actions(), self._pass.observed
-        self._pass = self.observed.current_pass = None
+    def _end_run(self) -> None:
+        assert self._run is not None
+        cancelled_tasks, self._ended_run = self._run.cancel_actions(), self._run.observed
+        self._run = self.observed.current_run = None
         self._is_fenced.clear()
         self._count_suspension(1)
-        self._tasks.create_task(self._fence_pass(cancelled_tasks))
+        self._tasks.create_task(self._fence_run(cancelled_tasks))
 
-    async def _fence_pass(self, cancelled_tasks: list[asyncio.Task[None]]) -> None:
+    async def _fence_run(self, cancelled_tasks: list[asyncio.Task[None]]) -> None:
         """The driver waits for the transactions that `cancelled_tasks` have left in flight."""
         await asyncio.gather(*cancelled_tasks, return_exceptions=True)
         await self.fence_driver()
@@ -158,8 +162,8 @@ class Executor:
         self._count_suspension(-1)
 
 
-class _PassRunner:
-    """Runs the actions of one pass, and records what they return. Implements Reporter."""
+class _OperationRun:
+    """Runs the actions of one run, and records what they return. Implements Reporter."""
 
     def __init__(
         self,
@@ -174,26 +178,33 @@ class _PassRunner:
         with contextlib.suppress(RefusedError):  # The first action that needs it reports this.
             manifest = environment.get_transition(operation.plan).new.manifest
         started_s = asyncio.get_running_loop().time()
-        self.observed = PassObservations(operation, state.replan_sequence, started_s, manifest)
+        self.observed = RunObservations(state, operation, started_s, manifest)
         self.observed.has_signals = environment.signals is not None
         self._environment = environment
         self._recorder = environment.recorder
-        self._effects = OperationEffects(environment, operation, self, jobs, evidence)
+        self._effects = OperationEffects(environment, self.observed.fleet, self, jobs, evidence)
         self._task_group = task_group
         self._apply_next_decision = apply_next_decision
         self._tasks: dict[actions.Action[Any], asyncio.Task[None]] = {}
-        self._announced: dict[str, tuple[str, ...]] = {}  # By role.
+        self._notices: dict[str, records.Notice] = {}  # The latest, by role or step.
         self._is_cancelled = False
 
+    def apply_record(self, record: records.Record) -> None:
+        self.observed.apply_record(record)
+        if isinstance(record, records.Resumed):
+            self._effects.drains.planner.forget_obstacles()
+        elif isinstance(record, records.MaintenanceStarted | records.MaintenanceEnded):
+            self._publish_backlogs()
+
     def apply_decision(self, decision: Decision) -> None:
-        self.observed.failures.clear()
+        if not isinstance(decision.record, records.HostDeferred):  # Other hosts may follow.
+            self.observed.failures.clear()
         for action in decision.discarded:
             self.observed.outcomes.pop(action, None)
         for action in decision.started:
             if not isinstance(action, actions.JobAction):
                 self.observed.record_start(action)
                 self._tasks[action] = self._task_group.create_task(self._run_action(action))
-                self._publish_backlog(action)
 
     def cancel_actions(self) -> list[asyncio.Task[None]]:
         self._is_cancelled = True
@@ -205,7 +216,7 @@ class _PassRunner:
     def report_failure(self, failure: Failure) -> None:
         """Decide at once, so that the pause shares its commit with the action's own records."""
         if not self._is_cancelled:
-            self.observed.failures.append(failure)
+            self.observed.record_failure(failure)
             self._apply_next_decision()
 
     def report_reservation(self, host: str) -> None:
@@ -230,31 +241,33 @@ class _PassRunner:
             return
         del self._tasks[action]
         finished_s = asyncio.get_running_loop().time()
-        self.observed.record_outcome(action, Outcome(started, finished_s, value))
-        if blockers:
-            self.observed.failures.append(Failure(blockers))
-        self._publish_backlog(action)
+        self.observed.record_outcome(action, Outcome(started, finished_s, value), blockers)
+        if isinstance(value, FleetReport) or isinstance(action, actions.StageRole):
+            self._publish_backlogs()
         self._recorder.notify_change()
 
-    def _publish_backlog(self, action: actions.Action[Any]) -> None:
-        """Publish the notices of the backlog that `action` has changed."""
-        backlog: Backlog | None = None
-        match action:
-            case actions.MaintainNode(node=node):
-                backlog = self.observed.backlogs[node.role]
-            case actions.SurveyPart(part=part):
-                backlog = self.observed.backlogs[part]
-            case actions.StageRole(role=role):
-                backlog = self.observed.backlogs.get(role.name)
-        if backlog is None:
-            return
-        names = tuple(itertools.islice(backlog.queue, _ANNOUNCED_COUNT))
-        if names != self._announced.get(backlog.role.name, ()):
-            self._announced[backlog.role.name] = names
-            self._recorder.publish(records.UpcomingNodes(backlog.role.name, names))
-        completed_count = backlog.total_count - backlog.waiting_count - len(backlog.admitted)
-        step = f"role:{backlog.part}"
-        self._recorder.publish(records.StepProgress(step, completed_count, backlog.total_count))
+    def _publish_backlogs(self) -> None:
+        """Publish the notices that have changed."""
+        maintenances = self._recorder.state.maintenances.values()
+        changing_counts = collections.Counter(item.start.role for item in maintenances)
+        upcoming: dict[str, tuple[str, ...]] = {}
+        for part, backlog in self.observed.backlogs.items():
+            if backlog.is_open:
+                names = tuple(itertools.islice(backlog.queue, _ANNOUNCED_COUNT))
+                upcoming[backlog.role.name] = upcoming.get(backlog.role.name) or names
+                count = backlog.total_count - backlog.waiting_count - changing_counts[part]
+                step = f"role:{part}"
+                self._publish_notice(
+                    step, records.StepProgress(step, max(count, 0), backlog.total_count)
+                )
+        for role, names in upcoming.items():
+            if names or role in self._notices:
+                self._publish_notice(role, records.UpcomingNodes(role, names))
+
+    def _publish_notice(self, key: str, notice: records.Notice) -> None:
+        if self._notices.get(key) != notice:
+            self._notices[key] = notice
+            self._recorder.publish(notice)
 
 
 def _get_instant(environment: Environment) -> Instant:

@@ -29,7 +29,6 @@ from hitless.rpc.tasks import run_concurrently
 
 class ManualOperations:
     def __init__(self, orchestrator: Orchestrator) -> None:
-        self._executor = orchestrator.executor
         self._environment = orchestrator.environment
         self._driver = orchestrator.environment.driver
         self._nodes = orchestrator.environment.nodes
@@ -114,13 +113,16 @@ class ManualOperations:
     async def defer_host(
         self, host: str, *, deferred: bool, actor: str, observed: Observed | None = None
     ) -> None:
-        """An undo returns once the host is current, or the operation is able to switch it."""
+        """An undo first brings the host up to date, unless the operation will. If that fails, the
+        host stays deferred.
+        """
+        state, command = self._recorder.state, "host defer" if deferred else "host defer --undo"
         await (self._require_host(host) if deferred else find_node(self._environment, host))
-        command = "host defer" if deferred else "host defer --undo"
-        require_no_later_opposite(self._recorder.state, command, host, observed)
-        await self._set_deferred(host, deferred, actor)
+        require_no_later_opposite(state, command, host, observed)
         if not deferred:
             await self.update_node(host, actor=actor)
+            require_no_later_opposite(state, command, host, observed)
+        await self._set_deferred(host, deferred, actor)
 
     async def update_node(self, node: str, *, actor: str) -> NodeStatus:
         await self._jobs.run_request("update", node, actor=actor)
@@ -151,7 +153,6 @@ class ManualOperations:
             guest_ids = await self._driver.remove_host(host, powered_off=powered_off)
         self._recorder.submit(records.ManualCommand("host remove", host, detail), actor)
         await self._set_deferred(host, False, actor)
-        self._executor.invalidate_pass()
         return guest_ids
 
     async def remove_member(self, node: str, component: str, *, actor: str) -> None:
@@ -233,7 +234,9 @@ class ManualOperations:
 
     async def _require_host(self, host: str) -> None:
         if await self._driver.get_host(host) is None:
-            raise NotFoundError(f"no host is named {host!r}")
+            roles = [node.role for node in await self._driver.list_nodes() if node.name == host]
+            cause = f"; that node has the role {roles[0]}, which runs no guests" if roles else ""
+            raise NotFoundError(f"no host is named {host!r}{cause}")
 
     async def _record_host_command(
         self, command: str, host: str, actor: str, observed: Observed | None

@@ -26,9 +26,14 @@ from hitless.protocol.usage import ping_services
 
 
 async def find_unmet_preconditions(
-    environment: Environment, transition: Transition, survey: Survey, window_end: float
+    environment: Environment,
+    transition: Transition,
+    survey: Survey,
+    window_end: float,
+    asked_nodes: Collection[str] | None = None,
 ) -> list[Blocker]:
-    """`transition` is an upgrade. Changes nothing."""
+    """`transition` is an upgrade. Changes nothing. By default, all nodes are asked."""
+    asked_nodes = survey.statuses if asked_nodes is None else asked_nodes
     old, new, servers = transition.old, transition.new, environment.server_checks
     valid_for_s = max(window_end - environment.clock.get_time(), 0)
     # A signed manifest cannot follow the removal of a host.
@@ -50,7 +55,7 @@ async def find_unmet_preconditions(
         *_find_replaced_bundles(transition, survey),
         *_find_name_conflicts(environment.recorder.state, new, survey),
         *(await servers.check_certificates(valid_for_s) if servers else ()),
-        *await check_nodes(environment.nodes, survey.statuses, (old, new), valid_for_s),
+        *await check_nodes(environment.nodes, asked_nodes, (old, new), valid_for_s),
     ]
 
 

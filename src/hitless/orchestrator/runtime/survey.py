@@ -29,7 +29,12 @@ from hitless.rpc.tasks import run_concurrently
 async def survey_nodes(
     environment: Environment, role: str | None = None, node_retry_s: float = NODE_RETRY_S
 ) -> Survey:
-    driver, state = environment.driver, environment.recorder.state
+    return await ask_nodes(environment, await list_fleet(environment, role), node_retry_s)
+
+
+async def list_fleet(environment: Environment, role: str | None = None) -> Survey:
+    """Return the nodes and members as the driver knows them, with no status."""
+    driver = environment.driver
     nodes = {
         node.name: node
         for node in await call_with_retry(driver.list_nodes)
@@ -38,13 +43,21 @@ async def survey_nodes(
     members = collections.defaultdict(list)
     for member in await call_with_retry(driver.list_members):
         members[member.node].append(member)
+    return Survey(nodes, dict(members), {}, {})
+
+
+async def ask_nodes(
+    environment: Environment, survey: Survey, node_retry_s: float = NODE_RETRY_S
+) -> Survey:
+    """Add the status of each node that is neither deferred nor in maintenance."""
+    state = environment.recorder.state
 
     async def get_status(node: str) -> NodeStatus:
         return await call_with_retry(lambda: environment.nodes.get_status(node), node, node_retry_s)
 
     skipped = state.deferred_hosts | state.maintenances.keys()
-    names = [name for name in nodes if name not in skipped]
-    return Survey(nodes, dict(members), *await map_concurrently(get_status, names))
+    names = [name for name in survey.nodes if name not in skipped]
+    return Survey(survey.nodes, survey.members, *await map_concurrently(get_status, names))
 
 
 async def list_hosts(environment: Environment) -> dict[str, Host]:

@@ -118,6 +118,9 @@ class BusyGuests:
         self._refusals[blocker.subject] = _Refusal(blocker, delay_s, now + delay_s)
         self._first_seen_times.setdefault(blocker.subject, now)
 
+    def forget_refusals(self) -> None:
+        self._refusals.clear()
+
     def get_throttle_ratio(self, guest: Guest, now: float) -> float:
         if now - self._first_seen_times.get(guest.guest_id, now) < QUIET_WAIT_S:
             return 0

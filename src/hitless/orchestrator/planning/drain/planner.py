@@ -25,6 +25,7 @@ from hitless.orchestrator.planning.drain.guests import (
 )
 from hitless.orchestrator.planning.drain.migrations import Drain, Migrations, Transfer
 from hitless.orchestrator.planning.drain.rebalance import plan_rebalance
+from hitless.orchestrator.planning.drain.refusals import Refusals
 from hitless.orchestrator.planning.drain.search import search_drain
 from hitless.orchestrator.planning.drain.selection import HostSelector
 from hitless.placement.model import Host
@@ -208,6 +209,12 @@ class Planner:
             await run_concurrently(*(self._evict(host, plan) for host, plan in plans.items()))
         detail = f"migrations were refused or failed in {_MAX_REBALANCE_ROUND_COUNT} rounds"
         raise BlockedError(Blocker("step_failed", "rebalance", f"{detail}; see `hitless history`"))
+
+    def forget_obstacles(self) -> None:
+        self._fleet.refusals = Refusals()
+        self._busy_guests.forget_refusals()
+        self._refusal_counts.clear()
+        self._stall_time, self._needs_trial = None, False
 
     def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
         return estimate_drain_s(self._fleet.hosts[host], scope)

@@ -5,23 +5,23 @@ import functools
 from typing import Any
 
 from hitless.orchestrator.control import actions, limits
+from hitless.orchestrator.control.fleet import FleetCache
 from hitless.orchestrator.control.observations import JobObservations
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER
-from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless.orchestrator.runtime.effects import preparation, soaks
 from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
 from hitless.orchestrator.runtime.effects.health import check_health
+from hitless.orchestrator.runtime.effects.reports import FleetReporter
 from hitless.orchestrator.runtime.effects.signals import check_signals
 from hitless.orchestrator.runtime.effects.steps import StepEffects
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.node_effects import Reporter
 from hitless.orchestrator.runtime.node_runner import NodeRunner
 from hitless.orchestrator.runtime.preflight import (
-    find_unmet_preconditions,
     require_responsive_services,
     verify_platforms,
 )
@@ -31,22 +31,23 @@ _RETRY_DELAY_S = 0.1  # Of a maintenance that has ended without its change.
 
 
 class OperationEffects:
-    """Lasts for one pass, as its drain planner does."""
+    """Lasts for one run, as its drain planner does."""
 
     def __init__(
         self,
         environment: Environment,
-        operation: Operation,
+        fleet: FleetCache,
         reporter: Reporter,
         jobs: JobObservations,
         evidence: EvidenceCollector,
     ) -> None:
         self._evidence = evidence
         self._environment = environment
-        self._operation = operation
+        self._fleet = fleet
+        operation = self._operation = fleet.operation
         self._reporter = reporter
         self._jobs = jobs
-        self._steps = StepEffects(environment, operation)
+        self._steps = StepEffects(environment, fleet)
         self._soak_checks = soaks.SoakChecks(
             environment, operation, evidence, reporter.report_failure
         )
@@ -63,10 +64,8 @@ class OperationEffects:
                 await preparation.prestart_successors(environment, operation, node)
             case actions.RecordBaseline(node):
                 return await preparation.record_baseline(environment, operation, node)
-            case actions.MaintainNode(node):
-                return await self._maintain_node(node)
-            case actions.AdoptMaintenance(node):
-                return await self._create_runner(node).run(is_adopted=True)
+            case actions.MaintainNode(node, plan):
+                return await self._maintain_node(node, is_adopted=plan is None)
             case actions.SelectDrain():
                 return await self._select_drain(action)
             case actions.FollowMigrations():
@@ -77,26 +76,28 @@ class OperationEffects:
                 )
             case actions.CommitStart():
                 await environment.recorder.commit()
-            case actions.RunPreflight():
-                return await steps.run_preflight()
-            case actions.CheckPreconditions(inventory=inventory):
-                arguments = (steps.transition, inventory.survey, operation.window_end)
-                return tuple(await find_unmet_preconditions(environment, *arguments))
-            case actions.StageRole(_, role, inventory, keeps_last_node):
-                return await steps.stage_role(role, inventory, keeps_last_node=keeps_last_node)
-            case actions.PreferChangedHosts(inventory=inventory):
-                await steps.prefer_changed_hosts(inventory)
+            case actions.SurveyNodes(part=part):
+                may_stage = action != actions.SURVEY_FLEET
+                return await self._create_reporter().survey_nodes(part, may_stage=may_stage)
+            case actions.ListMembers():
+                return await self._create_reporter().list_members()
+            case actions.ObserveNodes(nodes=nodes):
+                return await self._create_reporter().observe_nodes(nodes)
+            case actions.CheckRelease():
+                await steps.check_release()
+            case actions.CheckPreconditions():
+                return await steps.check_preconditions()
+            case actions.StageRole(role=role):
+                await steps.stage_role(role.name)
+            case actions.PreferChangedHosts():
+                await steps.prefer_changed_hosts()
             case actions.ClearPreferredHosts():
                 await call_with_retry(lambda: environment.driver.set_preferred(()))
             case actions.SaveRestoredBundle():
                 await steps.save_restored_bundle()
-            case actions.SurveyPart(_, part, keeps_last_node):
-                return await steps.survey_part(part, keeps_last_node=keeps_last_node)
             case actions.VerifyPlatforms():
                 await verify_platforms(environment, steps.transition)
                 await require_responsive_services(environment)
-            case actions.CountRemainingNodes():
-                return len((await steps.find_remaining_nodes())[1])
             case actions.AdvanceStep(step=step):
                 return await steps.advance_step(step)
             case actions.WaitForGuest(timeout_s=timeout_s):
@@ -122,18 +123,19 @@ class OperationEffects:
                 raise TypeError(f"{action} is no action of an operation")
         return True
 
-    def _create_runner(self, node: str) -> NodeRunner:
-        transition = self._steps.transition
-        return NodeRunner(self._environment, transition, node, self.drains, self._reporter)
+    def _create_reporter(self) -> FleetReporter:
+        return FleetReporter(self._environment, self._fleet, self._steps.transition)
 
-    async def _maintain_node(self, node: str) -> records.MaintenanceResult:
-        result = await self._create_runner(node).run(is_adopted=False)
+    async def _maintain_node(self, node: str, *, is_adopted: bool) -> records.MaintenanceResult:
+        transition = self._steps.transition
+        runner = NodeRunner(self._environment, transition, node, self.drains, self._reporter)
+        result = await runner.run(is_adopted=is_adopted)
         if result != "completed":
             await asyncio.sleep(_RETRY_DELAY_S)
         return result
 
     async def _select_drain(self, action: actions.SelectDrain) -> actions.DrainChoice:
-        planner, candidates = self.drains.planner, action.candidates
+        planner, candidates = self.drains.planner, dict(action.candidates)  # It can change.
         try:
             host = await call_with_retry(lambda: planner.select_host(candidates, action.full_racks))
         except BlockedError as error:

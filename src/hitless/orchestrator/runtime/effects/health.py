@@ -1,6 +1,5 @@
 """Observes the members, the cloud and the node agents that a pause names."""
 
-import contextlib
 from collections.abc import Iterable
 
 from hitless.orchestrator.control.actions import Health
@@ -45,15 +44,14 @@ async def _check_health(
         if _has_failed_dependency(manifest, await driver.list_nodes(), members):
             return Health(tuple(describe_unreachable(members)), has_failed_dependency=True)
     members = [item for item in members if not is_exempt(state, operation, item, changing_nodes)]
-    reverted_nodes: frozenset[str] = frozenset()
+    suspect_nodes: frozenset[str] = frozenset()
     if members and await _refuses_source_release(environment, operation):
-        reverted_nodes = await _find_reverted_nodes(environment, operation, members)
-        members = [member for member in members if member.node not in reverted_nodes]
+        suspect_nodes = frozenset(member.node for member in members)
     member_blockers = await add_causes(environment.nodes, describe_unreachable(members))
     stalled = {n: item for n, item in jobs.stalled.items() if n not in state.deferred_hosts}
     return Health(
         (*member_blockers, *cloud_blockers, *flatten_blockers(stalled)),
-        reverted_nodes=reverted_nodes,
+        suspect_nodes=suspect_nodes,
         checked_pause=pause,
         node_agent_blockers=await _check_node_agents(environment, pause.blockers if pause else ()),
     )
@@ -76,24 +74,8 @@ def _has_failed_dependency(
 
 
 def _list_changing_nodes(state: JournalState) -> set[str]:
-    """Their members restart on purpose, and their gates check them."""
+    """Return the nodes whose members restart on purpose, and are checked by their gates."""
     return {node for node, item in state.maintenances.items() if item.has_actions}
-
-
-async def _find_reverted_nodes(
-    environment: Environment, operation: Operation, members: Iterable[Member]
-) -> frozenset[str]:
-    """Such a node cannot register, so it stays unreachable until it is switched again."""
-
-    async def is_reverted(node: str) -> bool:
-        with contextlib.suppress(ConnectionError):
-            status = await environment.nodes.get_status(node)
-            releases = {operation.plan.source_release, *operation.plan.replaced_releases}
-            return not releases.isdisjoint(status.selected.values())
-        return False
-
-    results, _ = await map_concurrently(is_reverted, sorted({member.node for member in members}))
-    return frozenset(node for node, result in results.items() if result)
 
 
 async def _check_node_agents(

@@ -92,7 +92,7 @@ class SoakChecks:
     ) -> NodeCheck:
         """A node without an entry in `baselines` is checked as it is now."""
         if not nodes:
-            return True
+            return ()
         registered = await self._list_registered_names()
         results, failures = await map_concurrently(
             lambda node: self._check_node(node, baselines.get(node)),
@@ -103,18 +103,19 @@ class SoakChecks:
             failures = {node: items for node, items in failures.items() if node in registered}
         if failures:
             await self._report_failures(soak, failures)
-        return "reverted" if "reverted" in results.values() else True
+        return tuple(node for node, has_target in results.items() if not has_target)
 
     async def _list_registered_names(self) -> set[str]:
         return {node.name for node in await call_with_retry(self._driver.list_nodes)}
 
-    async def _check_node(self, node: str, baseline: bytes | None) -> NodeCheck:
+    async def _check_node(self, node: str, baseline: bytes | None) -> bool:
+        """Return False if the node no longer runs the target."""
         environment, operation, driver = self._environment, self._operation, self._driver
         transition = environment.get_transition(operation.plan)
         target, change = transition.target.manifest, operation.soaks.changes[node]
         status = await call_with_retry(lambda: environment.nodes.get_status(node), node)
         if not has_selected(status, target, list_excluded_components(transition, change.role)):
-            return "reverted"
+            return False
         if baseline is None:
             baseline = await call_with_retry(lambda: driver.record_baseline(node), node)
         checks: list[gates.Check] = [lambda: driver.check_node(node, baseline)]

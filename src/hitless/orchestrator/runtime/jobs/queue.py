@@ -28,14 +28,14 @@ class JobQueue:
         self,
         environment: Environment,
         observed: JobObservations,
-        invalidate_pass: Callable[[], None],
+        discard_checks: Callable[[], None],
     ) -> None:
         self._environment = environment
         self._recorder = environment.recorder
         self._state = environment.recorder.state
         self._observed = observed
         self._scanner = NodeScanner(environment)
-        self._invalidate_pass = invalidate_pass
+        self._discard_checks = discard_checks
         self._replies: dict[JobRequest, asyncio.Future[None]] = {}
         self._command_ids = itertools.count(1)
         self._is_closed = False
@@ -63,9 +63,7 @@ class JobQueue:
         waiting = {request.node: item for request, item in self._observed.waiting.items()}
         stalled = {} if self._state.get_unfinished_operation() else self._observed.stalled
         statuses = list(describe_blockers(flatten_blockers(waiting | stalled), is_pause=False))
-        remedy = "Run `hitless finalize`, which switches it first, or `hitless rollback`."
-        if not self._state.get_unfinished_operation():
-            remedy = "Run `hitless node stage`, and then `node switch`, with the expected release."
+        remedy = "Run `hitless node stage`, and then `node switch`, with the expected release."
         mismatches = describe_blockers(self._scanner.list_mismatched_nodes())
         statuses += (replace(item, remedy=remedy) for item in mismatches)
         for node, blockers in self._state.job_failures.items():
@@ -116,14 +114,13 @@ class JobQueue:
                 try:
                     await effects.drain_host(environment, host)
                 finally:
-                    self._invalidate_pass()  # Its planner has to see what this one left.
+                    self._discard_checks()
                 self._reply(request)
             case actions.RebalanceHosts(request=request) if request:
                 try:
                     await drain.rebalance_hosts(environment)
                 finally:
                     self._may_have_orphans = True
-                    self._invalidate_pass()
                 self._reply(request)
 
     async def _scan_nodes(self) -> None:

@@ -4,13 +4,11 @@ import collections
 from collections.abc import Collection
 
 from hitless.orchestrator.driver import Blocker, Member
-from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.planning.survey import has_other_successors
 from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import rules
 from hitless.orchestrator.runtime.jobs.effects import get_node_status
-from hitless.protocol.installation import is_hitless_release
 
 _Observation = tuple[int, frozenset[Member]]  # The latest operation's ID, and a node's members.
 
@@ -23,45 +21,20 @@ class NodeScanner:
         # each operation and each change of its members.
         self._examined: dict[str, _Observation] = {}
         self._members: list[Member] = []  # Of the latest scan.
-        self._held_id = 0  # Of the operation that was in its hold at the start of that scan.
-        self._finished_id = 0  # Of the latest operation, if it had ended by then.
+        self._finished_id = 0  # Of the latest operation, if it had ended before that scan.
         self._floor = ""  # At that scan. After a restore, the journal may know an earlier one.
 
     def list_mismatched_nodes(self) -> list[Blocker]:
         """Return those that no job changes, and whose members the cloud has admitted."""
-        state, operation = self._state, self._state.operation
-        if operation is None:
+        state, operation, expected = self._state, self._state.operation, self._floor
+        if not (operation and operation.result and operation.operation_id == self._finished_id):
             return []
-        if operation.result and operation.operation_id == self._finished_id:
-            expected, bundles = self._floor, self._environment.bundles
-            members = rules.select_later_members(state, bundles, expected, self._members)
-        elif operation.is_holding and operation.operation_id == self._held_id:
-            expected, members = operation.newer_release, self._list_reverted_members(operation)
-        else:
-            return []
+        bundles = self._environment.bundles
+        members = rules.select_later_members(state, bundles, expected, self._members)
         releases = {m.node: m.release for m in members if m.reachable}
         return [
             Blocker("member_version_mismatch", node, f"runs release {release}, expected {expected}")
             for node, release in sorted(releases.items())
-        ]
-
-    def _list_reverted_members(self, operation: Operation) -> list[Member]:
-        if operation.result or is_hitless_release(expected := operation.newer_release):
-            return []
-        members = [member for member in self._members if member.release != expected]
-        switches = {s.name for s in operation.plan.steps if s.kind in ("role", "last_node")}
-        if switches <= operation.finished_steps.keys():
-            return members
-        if (bundle := self._environment.bundles.get(expected)) is None:
-            return []
-        roles = {node.name: node.role for node in operation.plan.nodes}
-        parts = {role: bundle.manifest.build_component_parts(role) for role in {*roles.values()}}
-        completed = self._state.completed_releases  # An early hold precedes the other switches.
-        return [
-            m
-            for m in members
-            if m.node in roles
-            and completed.get((m.node, parts[roles[m.node]].get(m.component, ""))) == expected
         ]
 
     async def find_outdated_nodes(self, removed_nodes: frozenset[str]) -> list[str]:
@@ -96,7 +69,6 @@ class NodeScanner:
         driver, state = self._environment.driver, self._state
         releases: Collection[str] = (floor,)
         operation = state.get_unfinished_operation()
-        held_id = operation.operation_id if operation and operation.is_holding else 0
         if operation:
             if not (operation.pause or operation.is_holding):
                 return {}  # Such a node pauses the operation.
@@ -105,8 +77,7 @@ class NodeScanner:
         finished_id = 0 if operation else operation_id
         members = collections.defaultdict(set)
         listed = await driver.list_members()
-        self._held_id, self._finished_id, self._members = held_id, finished_id, listed
-        self._floor = floor
+        self._finished_id, self._members, self._floor = finished_id, listed, floor
         for member in listed:
             members[member.node].add(member)
         observations = {
