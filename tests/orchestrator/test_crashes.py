@@ -47,5 +47,5 @@ async def run_operation(kind, crash_sequence):
 def test_operation_ends_after_a_crash_at_every_record(kind, part):
     record_count = run_virtual(run_operation(kind, 0))
     assert record_count > 50
-    for sequence in range(1 + part, record_count + 1, _PART_COUNT):
+    for sequence in range(2 + part, record_count + 1, _PART_COUNT):  # The first precedes `apply`.
         run_virtual(run_operation(kind, sequence))

@@ -27,7 +27,6 @@ ALLOWED_WHILE_BLOCKED = (
     actions.JobAction,
     actions.ListMembers,
     actions.ObserveNodes,
-    actions.SaveRestoredBundle,
     actions.SelectDrain,
     actions.StopEvidence,
     actions.SurveyNodes,

@@ -124,11 +124,6 @@ class ClearPreferredHosts(Action[Done]):
 
 
 @dataclasses.dataclass(frozen=True)
-class SaveRestoredBundle(Action[Done]):
-    pass
-
-
-@dataclasses.dataclass(frozen=True)
 class VerifyPlatforms(Action[Done]):
     """Run `reboot.verify` on the nodes again, and ping their services."""
 

@@ -43,7 +43,6 @@ def advance_steps(draft: Draft) -> None:
         and _may_follow(draft, tuple(results), results)
         and not (soaks.is_evidence_stopping(draft) or is_held(operation))
         and draft.observe(actions.ClearPreferredHosts("operation"))
-        and (not operation.is_rollback or draft.observe(actions.SaveRestoredBundle("operation")))
     ):
         draft.propose(records.OperationFinished(operation.rules.result))
 

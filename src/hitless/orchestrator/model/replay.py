@@ -36,7 +36,6 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
         case records.ManualCommand("host remove", node):
             state.requested_removals.discard(node)
             state.removed_nodes.add(node)
-            state.maintained_nodes.discard(node)
             if operation:
                 state.recently_removed_nodes.add(node)
             _drop_canary(state, node, entry.time)
@@ -422,7 +421,6 @@ def _is_superseded(state: JournalState, maintenance: Maintenance, release: str) 
 
 def _complete_maintenance(state: JournalState, maintenance: Maintenance) -> None:
     start, operation = maintenance.start, state.operation
-    state.maintained_nodes.add(start.node)
     state.job_failures.pop(start.node, None)
     state.unrestored_nodes.pop(start.node, None)
     state.recently_removed_nodes.discard(start.node)

@@ -182,8 +182,6 @@ class JournalState:
     cloud_release: str = ""  # That the cloud is fully on.
     bundle_digests: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
     reused_releases: set[str] = dataclasses.field(default_factory=set)  # With several digests.
-    # They have completed a maintenance, and were not removed since.
-    maintained_nodes: set[str] = dataclasses.field(default_factory=set)
     rolled_back_releases: set[str] = dataclasses.field(default_factory=set)
     # Removed nodes that a rollback could not restore: the releases and digests that they may run.
     unrestored_nodes: dict[str, set[tuple[str, str]]] = dataclasses.field(default_factory=dict)

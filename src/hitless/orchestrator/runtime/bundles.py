@@ -96,13 +96,13 @@ class BundleCatalog(Mapping[str, Bundle]):
         bundles = [bundle for bundle in bundles if self._is_in_use(bundle)]
         digests = {bundle.digest for bundle in self.list_stored()}
         if any(bundle.digest not in digests for bundle in bundles):
-            await self.save_bundles(bundles)
+            await self._save_bundles(bundles)
 
     async def save_transition(self, transition: Transition) -> None:
         """Call before the operation is journaled. Raises ConnectionError."""
-        await self.save_bundles([b for b in transition.list_bundles() if b.digest != LOCAL_DIGEST])
+        await self._save_bundles([b for b in transition.list_bundles() if b.digest != LOCAL_DIGEST])
 
-    async def save_bundles(self, bundles: Sequence[Bundle]) -> None:
+    async def _save_bundles(self, bundles: Sequence[Bundle]) -> None:
         if self._store:
             state = self._recorder.state
             reboots = (*state.pending_reboots.values(), *state.earlier_reboots.values())

@@ -96,7 +96,6 @@ class Orchestrator:
             hooks,
             server_checks,
             signals=signals,
-            save_bundles=self._bundles.save_bundles,
         )
         if create_self_environment:
             own = create_self_environment(self.environment)

@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 from hitless.orchestrator.driver import Blocker, Driver, Node
@@ -41,7 +41,6 @@ class Environment:
     known_hosts: dict[str, Host] = dataclasses.field(default_factory=dict)
     known_hosts_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
     signals: Signals | None = None
-    save_bundles: Callable[[Sequence[Bundle]], Awaitable[None]] | None = None
     self_environment: "Environment | None" = None  # Its fleet is the daemons of hitless itself.
 
     def select_for_release(self, release: str) -> "Environment":

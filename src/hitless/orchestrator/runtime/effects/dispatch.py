@@ -93,8 +93,6 @@ class OperationEffects:
                 await steps.prefer_changed_hosts()
             case actions.ClearPreferredHosts():
                 await call_with_retry(lambda: environment.driver.set_preferred(()))
-            case actions.SaveRestoredBundle():
-                await steps.save_restored_bundle()
             case actions.VerifyPlatforms():
                 await verify_platforms(environment, steps.transition)
                 await require_responsive_services(environment)

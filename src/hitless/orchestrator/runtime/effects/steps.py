@@ -16,7 +16,6 @@ from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.preflight import check_nodes, find_unmet_preconditions
 from hitless.orchestrator.runtime.survey import stage_bundle
-from hitless.protocol.installation import LOCAL_DIGEST
 
 _READINESS_HORIZON_S = 7 * 86400.0
 
@@ -80,12 +79,6 @@ class StepEffects:
         # With every host changed, a preference would only outlive its purpose.
         preferred = sorted(changed) if changed != hosts else []
         await call_with_retry(lambda: self._driver.set_preferred(preferred))
-
-    async def save_restored_bundle(self) -> None:
-        """After a restore, the bundle that was saved last shows whether an upgrade has started."""
-        save_bundles, bundle = self._environment.save_bundles, self.transition.old
-        if save_bundles and bundle.digest != LOCAL_DIGEST:
-            await call_with_retry(lambda: save_bundles([bundle]))
 
     async def advance_step(self, step: PlanStep) -> StepResult:
         try:
