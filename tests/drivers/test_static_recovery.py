@@ -70,6 +70,12 @@ class Server:
         await asyncio.wait([ready, task], return_when=asyncio.FIRST_COMPLETED)
         ready.cancel()
 
+    async def stop(self):
+        """Also wait for the headers in flight, so that a test can replace their files."""
+        await self.stack.aclose()
+        for name, agent in self._fleet.agents.items():
+            await agent.create_client(self._epoch + 1).load_header(name)
+
     async def create_backup(self):
         return await backups.fetch_backup(self.database)
 
@@ -250,7 +256,7 @@ async def test_hold_can_still_be_rolled_back_with_its_undo(fleet, server):
 async def test_without_headers_no_step_is_repeated(fleet, server, has_backup):
     backup = await server.create_backup() if has_backup else None
     await server.apply("finalized", finalize=True)
-    await server.stack.aclose()
+    await server.stop()
     delete_headers(fleet)
     await server.lose_database(backup)
     await server.wait_for_state("paused")
@@ -268,7 +274,7 @@ async def test_without_headers_no_step_is_repeated(fleet, server, has_backup):
 async def test_without_headers_the_pause_says_that_the_steps_are_unknown(fleet, server):
     await server.apply("ready_to_finalize")
     backup = await server.create_backup()
-    await server.stack.aclose()
+    await server.stop()
     delete_headers(fleet)
     await server.lose_database(backup)
     await server.wait_for_recovery()
@@ -282,7 +288,7 @@ async def test_without_headers_the_pause_says_that_the_steps_are_unknown(fleet, 
 async def test_node_with_an_empty_disk_reopens_no_rollback(fleet, server):
     backup = await server.create_backup()
     await server.apply("finalized", finalize=True)
-    await server.stack.aclose()
+    await server.stop()
     (agent := fleet.agents["node-0"]).power_off()
     shutil.rmtree(agent.config.state_directory)
     await agent.start()
@@ -425,7 +431,7 @@ async def test_next_leader_replaces_missing_headers(fleet, server):
     backup = await server.create_backup()
     await server.apply("finalized", finalize=True)
     await server.manual.cordon_host("node-1", actor="test")
-    await server.stack.aclose()
+    await server.stop()
     delete_headers(fleet)
     await server.restart()
     await wait_until(lambda: all(read_header(fleet, node) for node in fleet.agents))
@@ -494,7 +500,7 @@ async def test_header_of_another_fleet_is_replaced(fleet, server, is_restored, h
         await server.apply("ready_to_finalize")
     await wait_until(lambda: read_header(fleet, "node-0"))
     backup = await server.create_backup()
-    await server.stack.aclose()
+    await server.stop()
     write_foreign_header(fleet, "node-1")
     await (server.lose_database(backup) if is_restored else server.restart())
     await wait_until(lambda: read_header(fleet, "node-1").fleet.fleet_id != "staging")
@@ -509,7 +515,7 @@ async def test_header_of_another_fleet_is_replaced(fleet, server, is_restored, h
 
 async def test_header_of_another_fleet_removes_no_cordon(fleet, server):
     await server.manual.cordon_host("node-1", actor="test")
-    await server.stack.aclose()
+    await server.stop()
     header = Header(1, Position(1, 1 << 40), FleetHeader("staging"), NodeHeader())
     get_header_path(fleet, "node-1").write_bytes(msgspec.json.encode(header))
     fleet.agents["node-0"].kill_agent()
@@ -524,7 +530,7 @@ async def test_new_fleet_takes_the_release_of_another_only_from_the_operator(
     fleet, server, has_replicas, deferred, expected
 ):
     """A lost database beside a replaced node looks the same."""
-    await server.stack.aclose()
+    await server.stop()
     await fleet.switch_node("node-1", "2")
     delete_headers(fleet)
     if has_replicas:
@@ -544,7 +550,7 @@ async def test_new_fleet_takes_the_release_of_another_only_from_the_operator(
 async def test_history_that_has_diverged_from_a_header_pauses(fleet, server):
     snapshot = await server.create_backup()
     await server.manual.cordon_host("node-1", actor="test")
-    await server.stack.aclose()
+    await server.stop()
     fleet.agents["node-1"].kill_agent()
     get_header_path(fleet, "node-0").unlink()
     await server.return_old_disk(snapshot)
@@ -565,7 +571,7 @@ async def test_history_that_has_diverged_from_a_header_pauses(fleet, server):
 
 @pytest.mark.parametrize("name", ["hold", "finalized"])
 async def test_empty_database_recovers_from_the_replicas_of_0_2_1(fleet, server, name):
-    await server.stack.aclose()
+    await server.stop()
     await fleet.upgrade_nodes()
     for node in fleet.agents:
         copy_replicas(fleet, node, name)

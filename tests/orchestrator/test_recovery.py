@@ -119,18 +119,82 @@ async def test_rollback_that_the_registry_has_lost_too_ends_by_itself(is_rolled_
         assert (cloud.get_status().state, cloud.world.version.floor) == expected
 
 
+@pytest.mark.parametrize("has_entries", [True, False])
+@pytest.mark.parametrize("delay_s", [0, 0.01, 0.03, 10])
+@pytest.mark.parametrize("point", ["network reboot", "install", "reboot", "verify"])
 @on_virtual_loop
-async def test_host_in_maintenance_reboots_once_if_the_restore_lost_nothing():
+async def test_node_in_maintenance_reboots_once(point, delay_s, has_entries):
     async with Cloud(fleet=FLEET) as cloud:
         await cloud.apply()
-        await cloud.wait_until(lambda: POINTS["verify"](cloud))
-        await restore_journal(cloud, len(cloud.world.journal))
+        await cloud.wait_until(lambda: POINTS[point](cloud))
+        await asyncio.sleep(delay_s)
+        await restore_journal(cloud, len(cloud.world.journal) if has_entries else 0)
         await cloud.wait_for_state("paused", 60)
         await cloud.resume(soak_s=0)
         await cloud.wait_for_state("ready_to_finalize")
-        actions = cloud.list_records(records.ActionStarted)
-        hosts = [a.node for a in actions if a.action == "reboot" and a.node.startswith("host")]
-        assert len(hosts) == len(set(hosts))
+        cloud.assert_settled("2")
+        assert {cloud.world.nodes[name].boot_count for name in cloud.world.reboot_nodes} == {1}
+
+
+@on_virtual_loop
+async def test_host_that_never_returns_delays_the_adoption_only_for_its_timeout():
+    async with Cloud(fleet=FLEET) as cloud:
+        await cloud.apply()
+        await cloud.wait_until(lambda: POINTS["reboot"](cloud))
+        host = cloud.list_records(records.ActionStarted)[-1].node
+        cloud.world.nodes[host].reboot_duration_s = 1e6
+        await asyncio.sleep(1)
+        await restore_journal(cloud, 0)
+        await asyncio.sleep(30)
+        assert f"{host}: may be rebooting" in cloud.get_status().blockers[0].detail
+        await asyncio.sleep(cloud.world.bundles["2"].manifest.reboot.timeout_s)
+        assert cloud.get_status().can_roll_back
+
+
+@pytest.mark.parametrize(("silent_count", "is_adopted"), [(4, True), (5, False)])
+@on_virtual_loop
+async def test_recovery_waits_if_all_witnesses_may_be_silent(silent_count, is_adopted):
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        for host in cloud.hosts[:silent_count]:
+            cloud.stop_component(host, "node_agent")
+        await restore_journal(cloud, 1)
+        await asyncio.sleep(60)
+        assert cloud.get_status().can_roll_back == is_adopted
+        await cloud.orchestrator.environment.recorder.record(records.HostDeferred("host-0", True))
+        await asyncio.sleep(60)
+        assert cloud.get_status().can_roll_back
+
+
+@on_virtual_loop
+async def test_no_fleet_wide_step_runs_without_witnesses():
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        for node in list(cloud.world.nodes)[4:]:
+            cloud.stop_component(node, "node_agent")
+        await cloud.roll_back()
+        await asyncio.sleep(120)
+        assert (cloud.get_status().state, cloud.world.version.cap) == ("paused", "2")
+
+
+@pytest.mark.parametrize("host_count", [20, 200])
+@on_virtual_loop
+async def test_upgrade_without_reboots_saves_one_header_for_each_node(host_count):
+    labels = []
+
+    def count_requests(session, label, moment):
+        labels.extend([label] if moment == "before" and "save_header" in label else [])
+        return "deliver"
+
+    async with Cloud(count_requests, host_count=host_count) as cloud:
+        await asyncio.sleep(10)
+        labels.clear()
+        await cloud.apply(finalize=True)
+        await cloud.wait_for_state("finalized")
+        await asyncio.sleep(600)
+        assert 0 <= len(labels) - len(cloud.world.nodes) <= 200  # The rest is for the witnesses.
 
 
 async def add_later_host(cloud, release):

@@ -5,13 +5,13 @@ no node or driver shows: the platforms, the reboots in flight and the end of the
 """
 
 import dataclasses
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import cast
 
 import msgspec
 from msgspec.structs import replace
 
-from hitless.orchestrator.driver import Blocker, CloudVersion, Driver
+from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER, replace_maintenance_owners
 from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
@@ -27,13 +27,8 @@ from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.orchestrator.runtime.recovery import platforms
 from hitless.orchestrator.runtime.recovery.comparison import Finding
-from hitless.orchestrator.runtime.recovery.lost_cordons import (
-    remove_lost_cordons,
-)
-from hitless.orchestrator.runtime.survey import (
-    list_hosts,
-    survey_nodes,
-)
+from hitless.orchestrator.runtime.recovery.lost_cordons import remove_lost_cordons
+from hitless.orchestrator.runtime.survey import list_hosts, survey_nodes
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.headers import (
@@ -145,13 +140,20 @@ class Adoption:
         digest = fleet.releases[contracted].digest if contracted in fleet.releases else ""
         self._submit(records.RecoveryEnded(contracted, digest))
 
-    async def adopt_operation(self, operation: OperationHeader, version: CloudVersion) -> None:
-        """Pause it, unless its direction is decided: only the operator knows what has happened."""
+    async def adopt_operation(
+        self, operation: OperationHeader, version: CloudVersion, elapsed_s: float
+    ) -> None:
+        """Pause it, unless its direction is decided. `elapsed_s` counts from the term's start."""
         environment = self._environment.select_for_release(operation.new_release)
         transition = self._find_transition(operation)
         survey = await survey_nodes(environment, node_retry_s=0)
         hosts = await list_hosts(environment)
         rebooting = self._list_rebooting_nodes(transition, operation, survey, hosts)
+        # A lost floor excludes every service of the old release, so a delay would be an outage.
+        is_urgent = "deactivate" in operation.finished_steps and version.floor != version.contracted
+        reboot_commands = transition.new.manifest.reboot
+        if reboot_commands and elapsed_s < reboot_commands.timeout_s and not is_urgent:
+            self._require_answers(operation, survey, hosts, rebooting)
         await remove_lost_cordons(self._environment, excluded=rebooting)
         await self._bundles.save_transition(transition)
 
@@ -181,8 +183,6 @@ class Adoption:
             operation = replace(operation, is_irreversible=operation.is_irreversible or not nodes)
         if operation.is_irreversible and not is_committed:
             self._submit(records.RollbackEnded(operation.new_release))
-        # A lost floor excludes every service of the old release, so a pause would be an outage.
-        is_urgent = "deactivate" in operation.finished_steps and version.floor != version.contracted
         is_decided = is_committed or is_urgent or "verify" in operation.finished_steps
         pause = records.Paused((Blocker("journal_restored", "journal", detail),), needs_resume=True)
         needs_pause = bool(operation.pause_cause) or not (is_decided and self._finding.headers)
@@ -204,6 +204,26 @@ class Adoption:
                 self._submit(_convert_progress(name, progress))
         if needs_pause:
             self._submit(pause)
+
+    def _require_answers(
+        self,
+        operation: OperationHeader,
+        survey: Survey,
+        hosts: Collection[str],
+        rebooting: Collection[str],
+    ) -> None:
+        """Without the header of a node that is rebooting, that reboot would have to be repeated."""
+        installed = platforms.list_installed_nodes(self._state, self._finding, operation)
+        others = {  # No cordon shows their maintenance.
+            name
+            for name in installed.difference(hosts) & survey.nodes.keys()
+            if f"role:{survey.nodes[name].role}" not in operation.finished_steps
+        }
+        silent = others.union(rebooting).intersection(self._finding.unread_nodes)
+        silent -= self._state.deferred_hosts
+        if silent:
+            detail = "may be rebooting; the leader waits for it until the reboot's timeout"
+            raise BlockedError(*(Blocker("member_unreachable", n, detail) for n in sorted(silent)))
 
     def _start_upgrade(
         self,

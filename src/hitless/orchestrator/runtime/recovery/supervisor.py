@@ -41,6 +41,7 @@ class Recovery:
         self._bundles = bundles
         self._exchange = HeaderExchange(recorder, driver, nodes)
         self._environment: Environment | None = None
+        self._started_s = 0.0
         self._blocker: Blocker | None = None  # Why the latest attempt has failed.
         self._restored_nodes: set[str] = set()  # Whose cordons an attempt has restored.
         self._has_old_agent = False  # In the latest attempt.
@@ -55,7 +56,7 @@ class Recovery:
 
     async def run(self, environment: Environment) -> None:
         """Run until cancelled. Start it before the executor. Raises StaleEpochError."""
-        self._environment = environment
+        self._environment, self._started_s = environment, asyncio.get_running_loop().time()
         if self._state.recovery.is_outdated:
             self._recorder.submit(records.JournalRestored())
         while not self._exchange.is_writable:
@@ -187,6 +188,7 @@ class Recovery:
         if state.is_restored:
             attempt = adoption.Adoption(self._environment, self._bundles, finding)
             if operation := adoption.select_operation(state, finding.fleet, version):
-                await attempt.adopt_operation(operation, version)
+                elapsed_s = asyncio.get_running_loop().time() - self._started_s
+                await attempt.adopt_operation(operation, version, elapsed_s)
             else:
                 await attempt.adopt_idle_fleet(version.contracted)
