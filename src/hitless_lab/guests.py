@@ -50,6 +50,9 @@ def create_workload(seed: int, plan: PlannedGuest) -> Workload:
         connection_limit=plan.connection_count + SPARE_CONNECTION_COUNT + bulk_count,
         bulk_flow_count=traffic.udp_flow_count if traffic else 0,
         serves_ephemeral_port=True,
+        resident_ratio=plan.resident_ratio,
+        writes_randomly=plan.writes_randomly,
+        changed_word_count=plan.changed_word_count,
     )
 
 

@@ -49,6 +49,9 @@ class PlannedGuest(msgspec.Struct, frozen=True):
     flow_rule_count: int = 5
     traffic: Traffic | None = None
     coarse_probes: bool = False
+    resident_ratio: float = 1
+    writes_randomly: bool = False
+    changed_word_count: int = 512
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -136,6 +139,9 @@ def _expand_named_guests(scenario: Scenario, hosts: list[PlannedHost]) -> list[P
                 idle_mib_per_s=item.idle_mib_per_s,
                 traffic=item.traffic,
                 coarse_probes=item.coarse_probes,
+                resident_ratio=item.resident_ratio,
+                writes_randomly=item.writes_randomly,
+                changed_word_count=item.changed_word_count,
             )
             guests.append(guest)
     return guests

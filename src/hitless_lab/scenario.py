@@ -158,6 +158,9 @@ class NamedGuest(Strict, frozen=True):
     count: PositiveCount = 1  # On each host.
     dirty_mib_per_s: NonNegative = 0.05
     working_set_ratio: Ratio = 0.05
+    resident_ratio: Annotated[float, Meta(gt=0, le=1)] = 1  # The rest is never touched.
+    writes_randomly: bool = False
+    changed_word_count: Literal[1, 2, 4, 8, 16, 32, 64, 128, 256, 512] = 512  # Of a page.
     pool: Name | None = None  # Default: the pool of each host.
     migratable: bool = True
     handoff: bool = True

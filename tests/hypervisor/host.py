@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import importlib
 import json
 import os
 import signal
@@ -22,8 +23,6 @@ from hitless_cloud.compat.membership import HeartbeatReply, NodeDescription, Ver
 from hitless_cloud.linux import libc
 from hitless_cloud.linux.cgroups import DEFAULT_WEIGHT, find_own_group
 from hitless_cloud.releases.build import collect_bundle_files
-from hitless_cloud.releases.v1.messages import CODEC as CODEC_V1
-from hitless_cloud.releases.v3.messages import CODEC as CODEC_V3
 from hitless_cloud.services.config import (
     CloudConfig,
     ConductorAddress,
@@ -150,7 +149,8 @@ class Host(NodeHarness):
 
     async def call_hypervisor(self, request):
         """Repeat `request` when its connection closes, as the compute agent does."""
-        codec, version = (CODEC_V1, 1) if self.release < 3 else (CODEC_V3, self.release - 1)
+        version = max(1, self.release - 1)
+        codec = importlib.import_module(f"hitless_cloud.releases.v{version}.messages").CODEC
         for _ in range(10):
             peer = await connect_unix(f"{self.config.runtime_directory}/{messages.SOCKET_NAME}")
             with contextlib.closing(peer), contextlib.suppress(ConnectionError):

@@ -44,7 +44,8 @@ async def connect(address, port=protocol.SERVICE_PORT):
 class Load:
     """Pings, memory writes, synced disk writes, a bulk stream and new connections."""
 
-    def __init__(self, address, seed=0, *, bulk=True, lossless=True):
+    def __init__(self, address, seed=0, *, bulk=True, lossless=True, changed_word_count=512):
+        self.changed_word_count = changed_word_count
         self.address, self.seed, self.bulk, self.lossless = address, seed, bulk, lossless
         self.ping_times, self.round_trips_s, self.nonces = {}, {}, set()
         self.pages, self.blocks = {}, {}
@@ -120,7 +121,7 @@ class Load:
             index = generator.randrange(self.page_count)
             reply = await connection.call(Operation.READ_PAGE, index)
             expected = protocol.compute_page(
-                self.seed, index, self.pages.get(index, 0), reply.second
+                self.seed, index, self.pages.get(index, 0), reply.second, self.changed_word_count
             )
             assert reply.payload == expected
             assert reply.counter > counter

@@ -34,7 +34,7 @@ from tests.support.waiting import wait_until
 
 CLIENT_ADDRESS = "10.7.0.254"
 MIGRATION_PORT = 7200
-# Starts the hypervisor of release 1 after PATCH has run.
+# Starts the hypervisor of a release after PATCH has run.
 PATCHED_PROGRAM = """
 import os, runpy, signal
 from hitless_cloud.services.hypervisor import guests
@@ -62,7 +62,7 @@ def fail():
 
 MARKER = {marker!r}
 {patch}
-runpy.run_module("hitless_cloud.releases.v1.hypervisor", run_name="__main__")
+runpy.run_module("hitless_cloud.releases.v{release}.hypervisor", run_name="__main__")
 """
 
 
@@ -81,8 +81,9 @@ def create_namespace():
 
 
 class MigrationHost(Host):
-    def __init__(self, directory, config, index):
+    def __init__(self, directory, config, index, release):
         super().__init__(directory, config)
+        self.first_release = release
         self.address = f"10.7.0.{index + 1}"
         self.migration_host = f"10.6.0.{index + 1}"
         self.namespace = create_namespace()
@@ -110,10 +111,12 @@ class MigrationHost(Host):
             subprocess.run(command.split(), check=True)
 
     async def start_in_namespace(self, patch):
+        release = self.release = self.first_release
         if patch:
             marker = str(self.directory / "armed")
-            self.replace_program(1, PATCHED_PROGRAM.format(marker=marker, patch=patch))
-        Path(self.config.initial_bundle).write_bytes(self.get_bundle(1).content)
+            program = PATCHED_PROGRAM.format(marker=marker, patch=patch, release=release)
+            self.replace_program(release, program)
+        Path(self.config.initial_bundle).write_bytes(self.get_bundle(release).content)
         with enter_network_namespace(self.namespace):
             command = [sys.executable, "-c", AGENT_PROGRAM, self.directory / "node.toml"]
             self.process = subprocess.Popen(command)
@@ -254,8 +257,11 @@ def start_storage(directory):
 
 
 @contextlib.asynccontextmanager
-async def run_cluster(guest_path, link_mib_per_s=100, patches=("", ""), config=None):
-    """`patches` holds, for each hypervisor, Python statements for `PATCHED_PROGRAM`."""
+async def run_cluster(guest_path, link_mib_per_s=100, patches=("", ""), config=None, release=1):
+    """`patches` holds, for each hypervisor, Python statements for `PATCHED_PROGRAM`.
+
+    `release` is that of both hypervisors, and the cap.
+    """
     with contextlib.ExitStack() as stack:
 
         def create_directory():
@@ -270,13 +276,14 @@ async def run_cluster(guest_path, link_mib_per_s=100, patches=("", ""), config=N
         storage = stack.enter_context(start_storage(create_directory()))
         stack.callback(storage.kill)
         config = config or HypervisorConfig((str(guest_path),))
-        hosts = [MigrationHost(create_directory(), config, index) for index in range(2)]
+        hosts = [MigrationHost(create_directory(), config, index, release) for index in range(2)]
         for host in hosts:
             stack.callback(os.close, host.namespace)
             stack.callback(host.shut_down)
         tls = hosts[0].issue_certificate("control", "control")
         listener = stack.enter_context(socket.create_server((CLIENT_ADDRESS, CONDUCTOR_PORT)))
-        conductor = await serve(listener, answer_membership, create_context(tls, server_side=True))
+        handler = functools.partial(answer_membership, version=release)
+        conductor = await serve(listener, handler, create_context(tls, server_side=True))
         stack.callback(conductor.close)
         cluster = Cluster(hosts, link_mib_per_s)
         cluster.storage = storage

@@ -10,6 +10,7 @@ import pytest
 from hitless_lab.guest import protocol
 from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import connect
+from tests.support.waiting import wait_until
 
 
 async def start_guest(cluster, workload):
@@ -29,6 +30,34 @@ async def test_stale_page_fails_the_check(cluster, overwritten):
         memory.write(protocol.compute_page(5, index, 0, 0))
     if overwritten:
         await connection.call(Operation.WRITE_PAGE, index, 2)
+    assert (await connection.call(Operation.CHECK_MEMORY)).first == 1
+
+
+@pytest.mark.parametrize("changed_word_count", [4, 512])
+async def test_missed_background_write_fails_the_check(cluster, changed_word_count):
+    workload = Workload(5, 0.5, 0.01, writes_randomly=True, changed_word_count=changed_word_count)
+    connection, pid = await start_guest(cluster, workload)
+
+    async def is_rewritten():
+        return (await connection.call(Operation.READ_PAGE, 0)).second > 2
+
+    await wait_until(is_rewritten)
+    await connection.call(Operation.SET_DIRTY_RATE, 0)
+    reply, status = await connection.call(Operation.READ_PAGE, 0), await connection.get_status()
+    assert reply.payload == protocol.compute_page(5, 0, 0, reply.second, changed_word_count)
+    assert (await connection.call(Operation.CHECK_MEMORY)).first == 0
+    with open(f"/proc/{pid}/fd/3", "r+b") as memory:
+        memory.seek(-protocol.PAGE_SIZE * status.page_count, os.SEEK_END)
+        memory.write(protocol.compute_page(5, 0, 0, reply.second - 1, changed_word_count))
+    assert (await connection.call(Operation.CHECK_MEMORY)).first == 1
+
+
+async def test_data_in_untouched_memory_fails_the_check(cluster):
+    connection, pid = await start_guest(cluster, Workload(resident_ratio=0.25))
+    assert (await connection.call(Operation.CHECK_MEMORY)).first == 0
+    with open(f"/proc/{pid}/fd/3", "r+b", buffering=0) as memory:
+        assert os.fstat(memory.fileno()).st_blocks * 512 == 1 << 20
+        os.pwrite(memory.fileno(), b"stray", 3 << 20)
     assert (await connection.call(Operation.CHECK_MEMORY)).first == 1
 
 

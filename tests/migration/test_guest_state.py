@@ -62,8 +62,8 @@ async def execute(spec, statements, timeout_s=120):
 
 
 @contextlib.asynccontextmanager
-async def run_scripted_guest(patches=("", ""), memory_mib=4):
-    async with run_cluster(None, patches=patches, config=SCRIPTED_GUESTS) as cluster:
+async def run_scripted_guest(patches=("", ""), memory_mib=4, **options):
+    async with run_cluster(None, patches=patches, config=SCRIPTED_GUESTS, **options) as cluster:
         spec = await cluster.start_guest(memory_mib)
 
         async def is_answering():

@@ -78,6 +78,7 @@ struct state {
     uint64_t clock_offset_ns, parked_clock_ns, parked_real_ns, started_ns;
     struct status status;
     uint64_t dirty_kib_per_s, idle_kib_per_s, busy_ms, idle_ms, working_set_ppm;
+    uint64_t memory_size, writes_randomly, word_group_count;
     uint64_t dirty_cursor, dirty_credit, dirtied_ns, overwritten_mismatch_count;
     uint64_t sampling_interval_ns, sampled_ns, work_credit_ns;
     uint64_t probe_address, probe_interval_ns, probe_due_ns, probe_settled_count;

@@ -8,6 +8,7 @@ With `Workload.bulk_flow_count`, `BULK_PORT` echoes TCP in large pieces, and as 
 there on each verify one flow of numbered datagrams.
 """
 
+import array
 import dataclasses
 import enum
 import struct
@@ -21,6 +22,7 @@ BULK_PORT = 7100
 EPHEMERAL_SERVICE_PORT = 40000  # Like SERVICE_PORT, but in the range that receives replies.
 MAX_FLOW_COUNT = 8
 PAGE_SIZE = 4096  # Also the size of a block.
+PAGE_WORD_COUNT = PAGE_SIZE // 8
 EXTENT_SIZE = 64 * PAGE_SIZE
 
 _REQUEST = struct.Struct("<4Q")
@@ -102,7 +104,7 @@ class Workload:
 
     seed: int = 0
     dirty_mib_per_s: float = 0
-    working_set_ratio: float = 0  # The first pages, rewritten cyclically.
+    working_set_ratio: float = 0  # The first pages, rewritten cyclically or at random.
     busy_s: float = 0
     idle_s: float = 0
     idle_mib_per_s: float = 0
@@ -111,6 +113,9 @@ class Workload:
     queues_connections: bool = False  # Those beyond the limit wait to be accepted instead.
     bulk_flow_count: int = 0
     serves_ephemeral_port: bool = False
+    resident_ratio: float = 1  # The rest of the RAM is never touched, and is no part of the pages.
+    writes_randomly: bool = False
+    changed_word_count: int = PAGE_WORD_COUNT  # Of a page, by a background write. A power of 2.
 
 
 def encode_user_data(workload: Workload) -> str:
@@ -126,6 +131,9 @@ def encode_user_data(workload: Workload) -> str:
         "queues_connections": int(workload.queues_connections),
         "bulk_flow_count": workload.bulk_flow_count,
         "serves_ephemeral_port": int(workload.serves_ephemeral_port),
+        "resident_ppm": round(workload.resident_ratio * 1e6),
+        "writes_randomly": int(workload.writes_randomly),
+        "changed_word_count": workload.changed_word_count,
     }
     return ",".join(f"{name}={value}" for name, value in options.items())
 
@@ -162,9 +170,20 @@ def compute_datagram_bodies(seed: int, size: int, *, is_echoed: bool) -> list[by
     return [flag + pattern[8 * index :][: size - 16] for index in range(256)]
 
 
-def compute_page(seed: int, index: int, sequence: int, generation: int) -> bytes:
-    """Return page `index` after client write `sequence` (0: none) and `generation` other writes."""
-    return _compute_content(seed, 0, index, generation << 32 | sequence)
+def compute_page(
+    seed: int, index: int, sequence: int, generation: int, changed_word_count: int = PAGE_WORD_COUNT
+) -> bytes:
+    """Return page `index` after client write `sequence` (0: none) and `generation` other writes.
+
+    Each of those changed the next group of `changed_word_count` evenly spaced words.
+    """
+    group_count = PAGE_WORD_COUNT // changed_word_count
+    first_generation = max(0, generation - group_count + 1)
+    words = array.array("Q", _compute_content(seed, 0, index, first_generation << 32 | sequence))
+    for number in range(first_generation + 1, generation + 1):
+        content = array.array("Q", _compute_content(seed, 0, index, number << 32 | sequence))
+        words[number % group_count :: group_count] = content[number % group_count :: group_count]
+    return words.tobytes()
 
 
 def compute_sequence_sum(sequences_by_page_index: Mapping[int, int]) -> int:
