@@ -25,14 +25,13 @@ from hitless_cloud.services import checks, messages
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.hypervisor import state as hypervisor_state
 from hitless_cloud.services.hypervisor.messages import HYPERVISOR_REQUESTS
+from hitless_cloud.services.hypervisor.migration.memory import deltas, frames
 from hitless_cloud.services.hypervisor.migration.protocol import record as migration_record
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
-    EXPORT_SIZE_PROTOCOL,
-    FALLBACK_PROTOCOL,
     STREAM_MESSAGES,
-    UDP_FLOWS_PROTOCOL,
     ExportSize,
     FallbackAddress,
+    FramesHello,
     UdpFlows,
 )
 from hitless_cloud.services.network import layout
@@ -64,9 +63,10 @@ UNVERSIONED_TYPES = (
 # Formats with a version of their own.
 PRODUCT_TYPES = {
     f"journal {JOURNAL_FORMAT_VERSION}": records.Entry,
-    UDP_FLOWS_PROTOCOL: UdpFlows,
-    FALLBACK_PROTOCOL: FallbackAddress,
-    EXPORT_SIZE_PROTOCOL: ExportSize,
+    "hitless-migration-udp-flows/1": UdpFlows,
+    "hitless-migration-fallback/1": FallbackAddress,
+    "hitless-migration-export-size/1": ExportSize,
+    "5 migration stream": FramesHello,
     "command record 1": CommandRecord,
     "manifest 2": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[
@@ -126,6 +126,7 @@ def compute_shared_fingerprints():
         "0 migration decision": hash_value(
             [migration_record._UNDECIDED, migration_record._SWITCHED]
         ),
+        "5 page frames": hash_value([frames.HEADER.format, list(frames.Kind), deltas.LINE_SIZE]),
         "0 migration record": hash_type(migration_record.Record),
         "0 migration stream": hash_type(tuple[STREAM_MESSAGES]),
     }

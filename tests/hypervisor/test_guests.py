@@ -10,7 +10,7 @@ import pytest
 from hitless.rpc.peer import RemoteError
 from hitless_cloud.services.config import HypervisorConfig
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, StartGuest
-from hitless_cloud.services.hypervisor.migration.memory.dirty import SAMPLE_INTERVAL_S
+from hitless_cloud.services.hypervisor.migration.memory.monitor import SAMPLE_INTERVAL_S
 from tests.hypervisor.host import PROCESS_GUESTS, build_spec, run_host
 from tests.hypervisor.load import run_checked_load
 from tests.support.waiting import wait_until

@@ -10,9 +10,12 @@ from pathlib import Path
 import pytest
 
 from hitless_cloud.linux.namespaces import enter_network_namespace
-from hitless_cloud.services.hypervisor.migration.protocol.destination import MAX_COPY_PROCESS_COUNT
+from hitless_cloud.services.hypervisor.migration.memory import endpoint
+from hitless_cloud.services.hypervisor.migration.memory.sizing import (
+    COPY_PROCESS_MIN_MEMORY_MIB,
+    MAX_TLS_PROCESS_COUNT,
+)
 from hitless_cloud.services.hypervisor.migration.protocol.messages import PAGES_PROTOCOL
-from hitless_cloud.services.hypervisor.migration.protocol.process import COPY_PROCESS_MIN_MEMORY_MIB
 from hitless_lab.guest.protocol import Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import MIGRATION_PORT, run_cluster
@@ -21,23 +24,32 @@ from tests.support.waiting import wait_until
 INCOMPLETE_TLS_RECORD = bytes.fromhex("1603010200") + PAGES_PROTOCOL.encode()
 
 
-@pytest.fixture
-async def cluster(guest_path):
+@pytest.fixture(params=[1, 5], ids=["TLS", "frames"])
+async def cluster(guest_path, request):
     """A copy takes 16 s on this link, so its processes run until the test ends them."""
-    async with run_cluster(guest_path, link_mib_per_s=4) as running_cluster:
+    async with run_cluster(guest_path, link_mib_per_s=4, release=request.param) as running_cluster:
         yield running_cluster
 
 
 def is_copy_process(pid):
     with contextlib.suppress(OSError):
-        return b"copy_process" in Path(f"/proc/{pid}/cmdline").read_bytes()
+        return endpoint.__name__.encode() in Path(f"/proc/{pid}/cmdline").read_bytes()
     return False
 
 
-async def list_copy_processes(host):
-    pid = await host.get_hypervisor_pid()
+def list_copying_children(pid):
     children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
     return list(filter(is_copy_process, map(int, children)))
+
+
+async def list_fork_servers(host):
+    return list_copying_children(await host.get_hypervisor_pid())
+
+
+async def list_copy_processes(host):
+    return [
+        pid for server in await list_fork_servers(host) for pid in list_copying_children(server)
+    ]
 
 
 async def find_copy_process(host):
@@ -45,12 +57,14 @@ async def find_copy_process(host):
     return pid
 
 
-@pytest.mark.parametrize("host_index", [0, 1])
-async def test_killed_copy_process_aborts_only_that_migration(cluster, host_index):
+@pytest.mark.parametrize(("host_index", "kills_server"), [(0, False), (1, False), (1, True)])
+async def test_killed_copy_process_aborts_only_that_migration(cluster, host_index, kills_server):
     spec = await cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB, Workload(7, 1, 0.1))
     async with Load(spec.address, 7, bulk=False):
         migration = await cluster.start_migration(spec)
         pids = [await find_copy_process(host) for host in cluster.hosts]
+        if kills_server:
+            (pids[host_index],) = await list_fork_servers(cluster.hosts[host_index])
         os.kill(pids[host_index], signal.SIGKILL)
         assert (await migration.finish()).status == "aborted"
         for host in cluster.hosts:
@@ -85,4 +99,21 @@ async def test_unauthenticated_clients_start_a_bounded_number_of_processes(clust
                 client = socket.create_connection((destination.migration_host, MIGRATION_PORT))
             stack.enter_context(client).send(INCOMPLETE_TLS_RECORD)
         await asyncio.sleep(0.5)
-        assert len(await list_copy_processes(destination)) <= MAX_COPY_PROCESS_COUNT
+        assert len(await list_copy_processes(destination)) <= MAX_TLS_PROCESS_COUNT
+
+
+async def test_idle_hypervisor_keeps_no_process_and_no_cipher_library(guest_path):
+    patch = f"from {endpoint.__package__} import copy_process; copy_process.SERVER_LINGER_S = 0.5"
+    async with run_cluster(guest_path, 0, (patch, patch), release=5) as cluster:
+        spec = await cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB)
+        await connect(spec.address)
+
+        async def has_no_fork_server():
+            return not any([await list_fork_servers(host) for host in cluster.hosts])
+
+        for _ in range(2):
+            assert (await cluster.migrate(spec)).status == "switched"
+            await wait_until(has_no_fork_server)
+        for host in cluster.hosts:
+            pid = await host.get_hypervisor_pid()
+            assert "cryptography" not in Path(f"/proc/{pid}/maps").read_text()

@@ -1,13 +1,18 @@
-import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
+import math
 
-from hitless_cloud.services.hypervisor.migration.memory.dirty import (
+import pytest
+
+from hitless_cloud.services.hypervisor.migration.memory.activity import (
     WINDOWS_S,
+    Activity,
     estimate_activity,
-    is_sample_due,
 )
-from hitless_cloud.services.hypervisor.migration.memory.pages import split_into_batches
+from hitless_cloud.services.hypervisor.migration.memory.monitor import is_sample_due
+from hitless_cloud.services.hypervisor.migration.memory.sizing import (
+    MAX_TLS_PROCESS_COUNT,
+    discount_deltas,
+    plan_copy,
+)
 
 
 @pytest.mark.parametrize("dirty_mib_per_s", [0.05, 8, 40, 200, 1000])
@@ -17,15 +22,31 @@ def test_dirty_rate_does_not_saturate_at_the_working_set(dirty_mib_per_s, workin
     assert estimate_activity(samples).dirty_mib_per_s == pytest.approx(dirty_mib_per_s)
 
 
-@settings(derandomize=True)
-@given(st.lists(st.tuples(st.integers(0, 100), st.integers(1, 50))), st.integers(1, 40))
-def test_batches_cover_the_ranges_in_order(ranges, batch_size):
-    def list_offsets(parts):
-        return [offset + index for offset, size in parts for index in range(size)]
+@pytest.mark.parametrize("working_set_mib", [64, 1000, 6000])
+def test_dirty_rate_of_random_writes_is_within_a_tenth(working_set_mib):
+    samples = [(t, working_set_mib * -math.expm1(-900 * t / working_set_mib)) for t in WINDOWS_S]
+    activity = estimate_activity(samples, working_set_mib)
+    assert activity.dirty_mib_per_s == pytest.approx(900, rel=0.1)
 
-    batches = [list_offsets(batch) for batch in split_into_batches(ranges, batch_size)]
-    assert [offset for batch in batches for offset in batch] == list_offsets(ranges)
-    assert all(0 < len(batch) <= batch_size for batch in batches)
+
+def test_process_count_follows_the_link_the_format_and_the_resident_size(monkeypatch):
+    def get_count(memory_mib, resident_mib, host_mib_per_s, has_frames=True):
+        rates = (host_mib_per_s / 4, host_mib_per_s)
+        plan = plan_copy(memory_mib, resident_mib, Activity(0, 0), *rates, has_frames=has_frames)
+        return plan.process_count
+
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: range(32))
+    assert [get_count(4096, 4096, rate) for rate in (100, 1192, 2980, 11920)] == [1, 2, 5, 8]
+    assert get_count(4096, 4096, 2980, has_frames=False) == MAX_TLS_PROCESS_COUNT
+    assert (get_count(4096, 16, 2980), get_count(8, 8, 2980)) == (1, 0)
+
+
+def test_deltas_are_discounted_only_as_far_as_the_cache_holds_the_working_set():
+    def get_ratio(working_set_mib, delta_ratio):
+        return discount_deltas(256, Activity(50, working_set_mib, delta_ratio), 20)[0] / 50
+
+    ratios = [get_ratio(64, 0.1), get_ratio(256, 0.1), get_ratio(64, 1)]
+    assert ratios == pytest.approx([0.1, 0.55, 1])
 
 
 @pytest.mark.parametrize(

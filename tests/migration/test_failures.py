@@ -56,13 +56,20 @@ async def wait_for_copy(migration):
     await wait_until(is_copying)
 
 
+# The release, and the guest's memory: pages on the copy stream, or frames of two processes.
+PAGE_PATHS = {"messages": (1, 4), "frames": (5, 128)}
+
+
+@pytest.mark.parametrize("path", PAGE_PATHS)
 @pytest.mark.parametrize("name", FAILURES)
-async def test_failure_in_the_switchover(guest_path, name):
+async def test_failure_in_the_switchover(guest_path, name, path):
     index, arguments, expected_status = FAILURES[name]
+    release, memory_mib = PAGE_PATHS[path]
     patches = ["", ""]
     patches[index] = f"intercept({arguments})"
-    async with run_cluster(guest_path, patches=patches) as cluster:
-        spec = await cluster.start_guest(4, Workload(0, 4, 0.5))
+    link_mib_per_s = 100 if path == "messages" else 0
+    async with run_cluster(guest_path, link_mib_per_s, patches, release=release) as cluster:
+        spec = await cluster.start_guest(memory_mib, Workload(0, 4, 2 / memory_mib))
         async with Load(spec.address):
             cluster.hosts[index].arm_patch()
             assert (await cluster.migrate(spec)).status == expected_status
@@ -70,10 +77,11 @@ async def test_failure_in_the_switchover(guest_path, name):
             assert (await cluster.migrate(spec)).status == "switched"
 
 
+@pytest.mark.parametrize(("release", "memory_mib"), [(1, 32), (5, 64)], ids=PAGE_PATHS)
 @pytest.mark.parametrize("fault", ["kill source", "kill destination", "cancel"])
-async def test_interrupted_copy_is_aborted(guest_path, fault):
-    async with run_cluster(guest_path, link_mib_per_s=8) as cluster:
-        spec = await cluster.start_guest(32)
+async def test_interrupted_copy_is_aborted(guest_path, fault, release, memory_mib):
+    async with run_cluster(guest_path, link_mib_per_s=8, release=release) as cluster:
+        spec = await cluster.start_guest(memory_mib)
         async with Load(spec.address, bulk=False):
             migration = await cluster.start_migration(spec)
             await wait_for_copy(migration)
@@ -103,7 +111,7 @@ async def test_destination_that_stops_in_the_pause_is_abandoned(guest_path):
 async def test_link_that_fails_at_the_decision_is_replaced_by_the_conductor(guest_path):
     action = "lambda: os.system('ip link set migration down')"
     patch = f"intercept(record.Decision, 'record_switch', {action})"
-    without_fallback = "destination.STREAM_PROTOCOLS = destination.STREAM_PROTOCOLS[-1:]"
+    without_fallback = "destination.Receiver._get_fallback_address = lambda *_: ''"
     async with run_cluster(guest_path, patches=(patch, without_fallback)) as cluster:
         spec = await cluster.start_guest(4)
         cluster.hosts[0].arm_patch()

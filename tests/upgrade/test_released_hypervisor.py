@@ -10,7 +10,7 @@ from hitless.protocol.bundle import MANIFEST_PATH, open_bundle
 from hitless_cloud.linux.cgroups import find_own_group
 from hitless_cloud.linux.tcp_repair import TcpState
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, StartGuest
-from hitless_cloud.services.hypervisor.migration.protocol.process import COPY_PROCESS_MIN_MEMORY_MIB
+from hitless_cloud.services.hypervisor.migration.memory.sizing import COPY_PROCESS_MIN_MEMORY_MIB
 from hitless_lab.guest import image
 from hitless_lab.guest.protocol import Workload
 from hitless_lab.launcher.released import build_released_bundles

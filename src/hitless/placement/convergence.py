@@ -7,7 +7,12 @@ from typing import NamedTuple
 TARGET_FINAL_COPY_S = 0.005
 MAX_FINAL_COPY_S = 0.1
 MAX_ROUND_COUNT = 30
+SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size has stalled.
+MAX_STALLED_ROUND_COUNT = 3
 MAX_THROTTLE_RATIO = 0.4
+# The limits of the built-in engine (journal/design/page-path.md).
+LINK_EFFICIENCY = 0.95  # The rest is headers, and the gaps between rounds.
+MAX_COPY_MIB_PER_S = 4800  # Of one guest, on any link.
 
 
 class Precopy(NamedTuple):
@@ -16,16 +21,23 @@ class Precopy(NamedTuple):
     final_copy_s: float
 
 
+def compute_copy_rate(link_mib_per_s: float) -> float:
+    """Return the MiB/s of written pages that one migration carries."""
+    return min(link_mib_per_s * LINK_EFFICIENCY, MAX_COPY_MIB_PER_S)
+
+
 def predict_precopy(
     memory_mib: float, dirty_mib_per_s: float, working_set_mib: float, link_mib_per_s: float
 ) -> Precopy:
     """Assume the worst case: each write dirties a clean page until the working set is dirty."""
+    copy_mib_per_s = compute_copy_rate(link_mib_per_s)
     copied_mib = round_mib = memory_mib
     for _ in range(MAX_ROUND_COUNT):
         previous_mib = round_mib
-        round_mib = min(working_set_mib, dirty_mib_per_s * round_mib / link_mib_per_s)
+        round_mib = min(working_set_mib, dirty_mib_per_s * round_mib / copy_mib_per_s)
         copied_mib += round_mib
-        if round_mib <= TARGET_FINAL_COPY_S * link_mib_per_s or round_mib >= previous_mib:
+        is_stalled = round_mib > SHRINK_RATIO * previous_mib
+        if round_mib <= TARGET_FINAL_COPY_S * copy_mib_per_s or is_stalled:
             break
-    final_copy_s = round_mib / link_mib_per_s
+    final_copy_s = round_mib / copy_mib_per_s
     return Precopy(final_copy_s <= MAX_FINAL_COPY_S, copied_mib, final_copy_s)

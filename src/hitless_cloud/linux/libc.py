@@ -29,6 +29,7 @@ MADV_POPULATE_WRITE = 23
 _MESSAGE_HEADER = struct.Struct("16xPN24x")  # msghdr: msg_iov and msg_iovlen.
 MESSAGE_LENGTH_OFFSET = _MESSAGE_HEADER.size  # Of msg_len in mmsghdr.
 
+_MAP_FIXED = 0x10
 _SYS_PIDFD_GETFD = 438  # The same on every architecture.
 _FALLOC_FL_KEEP_SIZE, _FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 0x1, 0x3
 
@@ -103,8 +104,29 @@ def _call_fallocate(descriptor: int, mode: int, offset: int, length: int) -> Non
     check_result(result, f"fallocate(offset={offset}, length={length})")
 
 
-def madvise(mapping: mmap.mmap, offset: int, length: int, advice: int) -> None:
-    """Unlike `mmap.madvise`, this releases the GIL. `mapping` must stay open until it returns."""
-    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping, offset))
+def madvise(address: int, length: int, advice: int) -> None:
     result = library.madvise(ctypes.c_void_p(address), ctypes.c_size_t(length), advice)
-    check_result(result, f"madvise(offset={offset}, length={length}, advice={advice})")
+    check_result(result, f"madvise(address={address:#x}, length={length}, advice={advice})")
+
+
+def map_aligned(descriptor: int, size: int, alignment: int) -> "ctypes.Array[ctypes.c_char]":
+    """Map a file, shared and writable, at a multiple of `alignment`. `unmap` releases it."""
+    start = _call_mmap(0, size + alignment, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1)
+    address = start + alignment & -alignment
+    unmap(start, address - start)
+    if tail_size := start + alignment - address:
+        unmap(address + size, tail_size)
+    protection = mmap.PROT_READ | mmap.PROT_WRITE
+    _call_mmap(address, size, protection, mmap.MAP_SHARED | _MAP_FIXED, descriptor)
+    return (ctypes.c_char * size).from_address(address)
+
+
+def unmap(address: int, size: int) -> None:
+    check_result(library.munmap(ctypes.c_void_p(address), ctypes.c_size_t(size)), "munmap")
+
+
+def _call_mmap(address: int, size: int, protection: int, flags: int, descriptor: int) -> int:
+    function = library["mmap64"]  # A new object, so that the result's type is not shared.
+    function.restype = ctypes.c_ssize_t
+    arguments = (ctypes.c_void_p(address), ctypes.c_size_t(size), protection, flags, descriptor)
+    return check_result(function(*arguments, ctypes.c_int64(0)), f"mmap(size={size})")

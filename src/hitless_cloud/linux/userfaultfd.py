@@ -2,44 +2,23 @@
 
 import array
 import fcntl
-import itertools
-import os
 import struct
-from collections.abc import Iterable, Iterator
-
-from hitless.linux.scheduling import iterate_throttled_chunks
 
 PAGE_SIZE = 4096
 
 _UFFDIO_API = 0xC018AA3F
 _UFFDIO_REGISTER = 0xC020AA00
+_UFFDIO_WRITEPROTECT = 0xC018AA06
 _UFFD_API = 0xAA
 _FEATURES = 1 << 12 | 1 << 13 | 1 << 15  # WP_HUGETLBFS_SHMEM, WP_UNPOPULATED, WP_ASYNC.
 _REGISTER_MODE_WP = 2
+_WRITEPROTECT_MODE_WP = 1
 _PAGEMAP_SCAN = 0xC0606610
 _SCAN_WP_MATCHING = 1
 _SCAN_CHECK_WPASYNC = 2
 _PAGE_IS_WRITTEN = 2
 # pm_scan_arg: size, flags, start, end, walk_end, vec, vec_len, max_pages, then four category masks.
 _SCAN_ARGUMENT = struct.Struct("=12Q")
-_SLICE_BYTES = 64 << 20
-
-
-class PackedRanges:
-    """Offsets and sizes in one array: pickling or freeing a million tuples would hold the GIL."""
-
-    def __init__(self, ranges: Iterable[tuple[int, int]] = ()) -> None:
-        self.total_size = 0
-        self._values = array.array("Q")
-        self.extend(ranges)
-
-    def __iter__(self) -> Iterator[tuple[int, int]]:
-        return zip(self._values[0::2], self._values[1::2], strict=True)
-
-    def extend(self, ranges: Iterable[tuple[int, int]]) -> None:
-        values = array.array("Q", itertools.chain.from_iterable(ranges))
-        self._values += values
-        self.total_size += sum(values[1::2])
 
 
 def enable_write_tracking(userfault_descriptor: int, address: int, size: int) -> None:
@@ -49,25 +28,36 @@ def enable_write_tracking(userfault_descriptor: int, address: int, size: int) ->
     fcntl.ioctl(userfault_descriptor, _UFFDIO_REGISTER, request)
 
 
-def scan_written_pages(pid: int, address: int, size: int, *, reset: bool) -> PackedRanges:
-    """Return the ranges written since the last `reset`, as offsets from `address` and sizes.
+def protect_pages(userfault_descriptor: int, address: int, size: int) -> None:
+    """Mark a registered range as unwritten, and split its huge mappings.
 
-    Raises PermissionError if write tracking is not enabled.
+    A scan leaves them whole, and then reports 2 MiB for each write.
     """
-    flags = _SCAN_CHECK_WPASYNC | (_SCAN_WP_MATCHING if reset else 0)
-    # Room for a slice in which every other page is written, so no scan ends early: the kernel's
-    # walk_end can precede the last range that it reported and reset.
-    capacity = min(size, _SLICE_BYTES) // PAGE_SIZE // 2 + 1
-    regions = array.array("Q", bytes(24 * capacity))  # page_region: start, end, categories.
-    ranges = PackedRanges()
-    pagemap = os.open(f"/proc/{pid}/pagemap", os.O_RDONLY)
-    try:
-        for start, end in iterate_throttled_chunks(address, address + size, _SLICE_BYTES):
-            header = (_SCAN_ARGUMENT.size, flags, start, end, 0, regions.buffer_info()[0], capacity)
-            argument = _SCAN_ARGUMENT.pack(*header, 0, 0, _PAGE_IS_WRITTEN, 0, _PAGE_IS_WRITTEN)
-            count = fcntl.ioctl(pagemap, _PAGEMAP_SCAN, bytearray(argument))
-            pairs = zip(regions[0 : 3 * count : 3], regions[1 : 3 * count : 3], strict=True)
-            ranges.extend((first - address, last - first) for first, last in pairs)
-    finally:
-        os.close(pagemap)
-    return ranges
+    request = struct.pack("=3Q", address, size, _WRITEPROTECT_MODE_WP)
+    fcntl.ioctl(userfault_descriptor, _UFFDIO_WRITEPROTECT, request)
+
+
+class PageScanner:
+    """Scans up to `max_size` bytes at a time through `pagemap`, a process's open pagemap file."""
+
+    def __init__(self, pagemap: int, max_size: int) -> None:
+        self._pagemap = pagemap
+        # Room for a range in which every other page is written, so no scan ends early: the kernel's
+        # walk_end can precede the last range that it reported and reset.
+        self._capacity = max_size // PAGE_SIZE // 2 + 1
+        self._regions = array.array("Q", bytes(24 * self._capacity))  # Start, end, categories.
+
+    def scan_written_pages(self, start: int, end: int, *, reset: bool) -> "array.array[int]":
+        """Return the start and end address of each range written since the last `reset`.
+
+        Raises PermissionError if write tracking is not enabled.
+        """
+        flags = _SCAN_CHECK_WPASYNC | (_SCAN_WP_MATCHING if reset else 0)
+        output = (self._regions.buffer_info()[0], self._capacity)
+        masks = (0, _PAGE_IS_WRITTEN, 0, _PAGE_IS_WRITTEN)
+        header = (_SCAN_ARGUMENT.size, flags, start, end, 0)
+        argument = _SCAN_ARGUMENT.pack(*header, *output, 0, *masks)
+        count = fcntl.ioctl(self._pagemap, _PAGEMAP_SCAN, bytearray(argument))
+        boundaries = self._regions[: 3 * count]
+        del boundaries[2::3]
+        return boundaries

@@ -1,20 +1,31 @@
 """Copies a running guest's RAM in rounds, until the rest is small enough for a pause."""
 
 import asyncio
+import contextlib
 import functools
+import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 
-from hitless.placement.convergence import MAX_FINAL_COPY_S, MAX_ROUND_COUNT, TARGET_FINAL_COPY_S
-from hitless_cloud.linux.userfaultfd import PackedRanges
-from hitless_cloud.services.hypervisor.guest import Guest
-from hitless_cloud.services.hypervisor.migration.memory import pages
-from hitless_cloud.services.hypervisor.migration.memory.copy_process import (
-    CopyProcess,
-    PageEndpoint,
+from hitless.placement.convergence import (
+    MAX_FINAL_COPY_S,
+    MAX_ROUND_COUNT,
+    MAX_STALLED_ROUND_COUNT,
+    SHRINK_RATIO,
+    TARGET_FINAL_COPY_S,
 )
-from hitless_cloud.services.hypervisor.migration.memory.dirty import MIB, WriteTracker
-from hitless_cloud.services.hypervisor.migration.protocol.link import Link
+from hitless.rpc.tasks import wait_for_event
+from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess
+from hitless_cloud.services.hypervisor.migration.memory.endpoint import PageEndpoint
+from hitless_cloud.services.hypervisor.migration.memory.pages import MessageEncoder
+from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB, STRIPE_BYTES, PageSet
+from hitless_cloud.services.hypervisor.migration.memory.sender import (
+    Pacer,
+    PageSender,
+    RoundOptions,
+)
+from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
 from hitless_cloud.services.hypervisor.migration.protocol.messages import MigrationError
 from hitless_cloud.services.hypervisor.migration.protocol.parking import (
     Throttle,
@@ -22,13 +33,16 @@ from hitless_cloud.services.hypervisor.migration.protocol.parking import (
 )
 from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream, gather_or_cancel
 
-_SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size made no progress.
-_MAX_STALLED_ROUNDS = 3
-_BATCH_DURATION_S = 0.002  # How soon a stream yields the link to a paused guest.
-_MIN_BATCH_BYTES = 64 << 10
-_LAST_ROUND_BATCH_BYTES = 256 << 10  # Small, so that both ends work in parallel.
+_WRITE_DURATION_S = 0.002  # How soon a stream yields the link to a paused guest.
+_MIN_WRITE_BYTES, _MAX_WRITE_BYTES = 64 << 10, 256 << 10
+# Stays in the CPU's cache, and lets both ends work in parallel on a small round. Only the first
+# round of a copy process takes whole stripes, which become huge pages.
+_SMALL_BATCH_BYTES = 256 << 10
 _MIN_TIMED_ROUND_BYTES = 512 << 10  # A smaller round measures the round trip, not the bandwidth.
 _PROGRESS_INTERVAL_S = 0.25
+_MIN_IDLE_INTERVAL_S = 5.0
+_MAX_IDLE_DUTY_RATIO = 0.05  # The share of the time in which a held copy scans or sends.
+_log = logging.getLogger(__name__)
 
 
 class Precopy:
@@ -39,111 +53,167 @@ class Precopy:
         tracker: WriteTracker,
         stream: Stream,
         processes: Mapping[Stream, CopyProcess],
-        link: Link,
+        link_event: int,
         link_mib_per_s: float,
         report_progress: Callable[[float], None],
     ) -> None:
         """`memory` is from `open_for_copy`. Without `processes`, the pages take `stream`."""
-        self.bytes_per_s = 0.0  # What the first stream alone is expected to carry.
+        self.bytes_per_s = 0.0  # Of written pages, whatever their size on the link.
+        self.cache_size = 0  # Of all streams, for deltas after the first round. 0 disables them.
         self.throttle = Throttle(guest)
         self._guest = guest
-        self._memory = memory
         self._tracker = tracker
         self._stream = stream
         self._processes = processes
-        self._page_streams = list(processes) or [stream]
-        # The last round waits for a process in the thread of `stream`.
-        stream.on_end += [process.kill for process in processes.values()]
-        self._link = link
         self._admitted_bytes_per_s = link_mib_per_s * MIB  # 0 for no limit.
         self._report_progress = report_progress
-        self._sent_sizes = dict.fromkeys(self._page_streams, 0)  # Each thread updates its own.
+        self._round_count = self._round_size = 0
+        self._scan_s = 0.0
+        self._sent_sizes = dict.fromkeys(processes or [stream], 0)  # Each thread updates its own.
+        for page_stream, process in processes.items():
+            process.report_progress = functools.partial(self._add_sent_size, page_stream)
+            stream.on_end.append(process.kill)  # The last round waits in the thread of `stream`.
+        if not processes:
+            pacer = Pacer(link_event, functools.partial(self._add_sent_size, stream))
+            self._sender = PageSender(memory, MessageEncoder(stream, pacer), pacer, 0, 1)
 
     @property
     def copied_size(self) -> int:
+        """The bytes of pages and deltas that have been sent."""
         return sum(self._sent_sizes.values())
+
+    def predict_pause_s(self, size: int) -> float:
+        """Return the time for the last scan, and for sending `size` bytes."""
+        return self._scan_s + size / self.bytes_per_s
 
     async def converge(self, max_throttle_ratio: float) -> None:
         """Copy at least one round. Raises MigrationError if the rest stays too large."""
-        stalled_count = 0
-        for _ in range(MAX_ROUND_COUNT):
-            with self.throttle.apply():
-                round_size = await self._copy_round()
-            remaining_size = await self._stream.run(self._tracker.get_written_size)
-            remaining_s = remaining_size / self.bytes_per_s
-            stalled = remaining_size > _SHRINK_RATIO * round_size
-            if remaining_s <= (MAX_FINAL_COPY_S if stalled else TARGET_FINAL_COPY_S):
-                return
-            stalled_count = stalled_count + 1 if stalled else 0
+        if not self._round_count:
+            await self._copy_first_round()
+        stalled_count, remaining_round_count = 0, MAX_ROUND_COUNT
+        while True:
+            pages = await self._scan_for_round()
+            remaining_s = pages.data_size / self.bytes_per_s
+            # The round that fills the cache is no faster, but those after it are.
+            is_filling_cache = self.cache_size > 0 and self._round_count <= 2
+            is_stalled = pages.data_size > SHRINK_RATIO * self._round_size and not is_filling_cache
+            stalled_count = stalled_count + 1 if is_stalled else 0
+            remaining_round_count -= 1
             if stalled_count > 1 and self.throttle.ratio < max_throttle_ratio:
                 self.throttle.ratio, stalled_count = max_throttle_ratio, 0
-            if stalled_count == _MAX_STALLED_ROUNDS:
-                break
-        if remaining_s > MAX_FINAL_COPY_S and (cause := self._tracker.untracked_cause):
-            detail = (
-                f"{cause}, and copying all of its RAM would pause it {remaining_s * 1000:.0f} ms"
-            )
-            raise MigrationError("not_migratable", detail)
-        if remaining_s > MAX_FINAL_COPY_S:
-            raise MigrationError(
-                "not_converging",
-                f"after {self.copied_size / MIB:.0f} MiB, {remaining_size / MIB:.1f} MiB remain, "
-                f"a pause of {remaining_s * 1000:.0f} ms at {self.bytes_per_s / MIB:.0f} MiB/s",
-            )
+            is_final = stalled_count == MAX_STALLED_ROUND_COUNT or not remaining_round_count
+            if is_final and remaining_s > MAX_FINAL_COPY_S:
+                raise self._describe_divergence(pages.data_size)
+            await self._copy_round(pages)
+            if remaining_s <= (MAX_FINAL_COPY_S if is_stalled or is_final else TARGET_FINAL_COPY_S):
+                return
 
-    def send_last_round(self, ranges: PackedRanges) -> None:
-        """Runs in the copy stream's thread. The checkpoint must not overtake another stream."""
-        share = pages.Share(
-            self._memory, ranges, _LAST_ROUND_BATCH_BYTES, 0, 1, None, bool(self._processes)
+    async def idle_until(self, released: asyncio.Event) -> None:
+        """Copy the first round, and then only an occasional one, until `released` is set."""
+        await self._copy_first_round()
+        interval_s = _MIN_IDLE_INTERVAL_S
+        while not await wait_for_event(released, interval_s):
+            start_time = time.monotonic()
+            await self._copy_round(await self._scan_for_round())
+            self._report_progress(self.copied_size / MIB)
+            round_s = time.monotonic() - start_time
+            interval_s = max(_MIN_IDLE_INTERVAL_S, round_s / _MAX_IDLE_DUTY_RATIO)
+
+    @contextlib.contextmanager
+    def send_last_round(self, pages: PageSet) -> Iterator[None]:
+        """Send `pages` on all streams during the block. Runs in the copy stream's thread.
+
+        On exit they have reached the destination's RAM, or precede the stream's next message.
+        """
+        options = self._choose_options()._replace(
+            yields_link=False, needs_acknowledgement=bool(self._processes)
         )
-        self._send_share(share)
+        if not self._processes:
+            self._sender.send_round(pages, options)
+        for process in self._processes.values():
+            process.start_call(PageEndpoint.send_round, pages, options)
+        try:
+            yield
+        finally:
+            for process in self._processes.values():
+                process.finish_call()
 
-    async def _copy_round(self) -> int:
-        # The reset precedes the copy, so a page that changes while it is read is sent again.
-        ranges = await self._stream.run(lambda: self._tracker.scan(reset=True))
+    async def _copy_first_round(self) -> None:
+        await self._scan_for_round()
+        await self._copy_round(self._tracker.list_tracked_pages())
+
+    async def _scan_for_round(self) -> PageSet:
+        """The caller must copy the result, or abort the migration."""
+
+        def scan_pages() -> PageSet:
+            start_time = time.monotonic()
+            # The reset precedes the copy, so a page that changes while it is read is sent again.
+            pages = self._tracker.scan(reset=True)
+            self._scan_s = time.monotonic() - start_time
+            return pages
+
+        return await self._stream.run(scan_pages)
+
+    async def _copy_round(self, pages: PageSet) -> None:
         # A volume read that began before the reset fills its pages without a page fault.
         await wait_for_volume_requests(self._guest)
-        if not self.copied_size:
-            ranges = PackedRanges([(0, self._guest.spec.memory_mib * MIB)])
-        start_time, start_size = time.monotonic(), self.copied_size
-        batch_size, stream_count = self._choose_batch_size(), len(self._page_streams)
-        memory, link_event = self._memory, self._link.available_event
-        shares = [
-            pages.Share(memory, ranges, batch_size, index, stream_count, link_event)
-            for index in range(stream_count)
-        ]
+        options, start_time, start_size = self._choose_options(), time.monotonic(), self.copied_size
         reporter = asyncio.create_task(self._repeat_progress_reports())
         try:
-            await gather_or_cancel(
-                stream.run(functools.partial(self._send_share, share))
-                for stream, share in zip(self._page_streams, shares, strict=True)
-            )
+            with self.throttle.apply():
+                await gather_or_cancel(
+                    stream.run(functools.partial(self._send_round, stream, pages, options))
+                    for stream in self._sent_sizes
+                )
         finally:
             reporter.cancel()
-        round_size = self.copied_size - start_size
-        if round_size >= _MIN_TIMED_ROUND_BYTES or not self.bytes_per_s:
-            self.bytes_per_s = round_size / (time.monotonic() - start_time) / len(shares)
-        return round_size
+        duration_s, sent_size = time.monotonic() - start_time, self.copied_size - start_size
+        # The first round omits zero pages, which says nothing about the pages that are written.
+        timed_size = pages.data_size if self._round_count else sent_size
+        bytes_per_s = max(timed_size, _MIN_WRITE_BYTES) / duration_s
+        if timed_size >= _MIN_TIMED_ROUND_BYTES or bytes_per_s > self.bytes_per_s:
+            self.bytes_per_s = bytes_per_s
+        self._round_count, self._round_size = self._round_count + 1, pages.data_size
+        _log.debug(
+            "round %d of %s: written_mib=%.1f sent_mib=%.1f scan_ms=%.1f copy_ms=%.1f",
+            *(self._round_count, self._guest.spec.guest_id, pages.data_size / MIB, sent_size / MIB),
+            *(self._scan_s * 1000, duration_s * 1000),
+        )
+
+    def _send_round(self, stream: Stream, pages: PageSet, options: RoundOptions) -> None:
+        if self._processes:
+            self._processes[stream].call(PageEndpoint.send_round, pages, options)
+        else:
+            self._sender.send_round(pages, options)
+
+    def _choose_options(self) -> RoundOptions:
+        stream_count = len(self._sent_sizes)
+        bytes_per_s = self._admitted_bytes_per_s or self.bytes_per_s
+        write_size = int(bytes_per_s / stream_count * _WRITE_DURATION_S) or _MAX_WRITE_BYTES
+        write_size = min(max(write_size, _MIN_WRITE_BYTES), _MAX_WRITE_BYTES) & -_MIN_WRITE_BYTES
+        is_bulk = bool(self._processes) and not self._round_count
+        return RoundOptions(
+            STRIPE_BYTES if is_bulk else _SMALL_BATCH_BYTES,
+            write_size,
+            yields_link=True,
+            cache_size=self.cache_size // stream_count if self._round_count else 0,
+        )
+
+    def _add_sent_size(self, stream: Stream, size: int) -> None:
+        self._sent_sizes[stream] += size
 
     async def _repeat_progress_reports(self) -> None:
         while True:
             await asyncio.sleep(_PROGRESS_INTERVAL_S)
             self._report_progress(self.copied_size / MIB)
 
-    def _choose_batch_size(self) -> int:
-        bytes_per_s = self.bytes_per_s or self._admitted_bytes_per_s
-        batch_size = int(bytes_per_s * _BATCH_DURATION_S) or pages.MAX_BATCH_BYTES
-        batch_size = min(max(batch_size, _MIN_BATCH_BYTES), pages.MAX_BATCH_BYTES)
-        return batch_size & -_MIN_BATCH_BYTES
-
-    def _send_share(self, share: pages.Share) -> None:
-        stream = self._page_streams[share.stream_index]
-
-        def add_sent_size(size: int) -> None:
-            self._sent_sizes[stream] += size
-
-        if (process := self._processes.get(stream)) is None:
-            pages.send_share(stream, share, add_sent_size)
-        else:
-            process.report_progress = add_sent_size
-            process.call(PageEndpoint.send_share, share)
+    def _describe_divergence(self, remaining_size: int) -> MigrationError:
+        pause_ms = self.predict_pause_s(remaining_size) * 1000
+        if cause := self._tracker.untracked_cause:
+            detail = f"{cause}, and copying all of its RAM would pause it {pause_ms:.0f} ms"
+            return MigrationError("not_migratable", detail)
+        return MigrationError(
+            "not_converging",
+            f"after {self.copied_size / MIB:.0f} MiB, {remaining_size / MIB:.1f} MiB remain, "
+            f"a pause of {pause_ms:.0f} ms at {self.bytes_per_s / MIB:.0f} MiB/s",
+        )

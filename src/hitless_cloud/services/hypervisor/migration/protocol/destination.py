@@ -13,18 +13,20 @@ from hitless.rpc.peer import split_address
 from hitless.rpc.tls import Identity, create_context
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.memory.copy_process import (
-    CopyProcess,
-    PageEndpoint,
-)
+from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess, ForkServer
+from hitless_cloud.services.hypervisor.migration.memory.endpoint import PageEndpoint
 from hitless_cloud.services.hypervisor.migration.memory.pages import receive_rounds
+from hitless_cloud.services.hypervisor.migration.memory.sizing import MAX_TLS_PROCESS_COUNT
 from hitless_cloud.services.hypervisor.migration.protocol.forwarding import BATCH_LENGTH
 from hitless_cloud.services.hypervisor.migration.protocol.merging import PacketMerger
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
     PAGES_PROTOCOL,
-    STREAM_PROTOCOLS,
+    RELEASE_4_PROTOCOL,
+    Accepted,
     ExportSize,
+    FallbackAddress,
     Forward,
+    FramesHello,
     Hello,
     Refused,
     UdpFlows,
@@ -42,7 +44,6 @@ from hitless_cloud.services.network import udp_flows
 
 FLUSH_TIMEOUT_S = 1.0  # For a source's last packets.
 MAX_HANDSHAKE_COUNT = 32
-MAX_COPY_PROCESS_COUNT = 2  # For each migration. A further stream gets a thread.
 _STAGES_BY_PURPOSE = {
     "copy": ["listening"],
     "pages": ["receiving"],
@@ -80,8 +81,9 @@ def _receive_packets(stream: Stream, guest: Guest) -> tuple[list[bytes], bool]:
 class Receiver:
     """Listens while this host is the destination of a migration."""
 
-    def __init__(self, table: GuestTable, method: MigrationMethod) -> None:
+    def __init__(self, table: GuestTable, method: MigrationMethod, fork_server: ForkServer) -> None:
         self._table = table
+        self._fork_server = fork_server
         self._method = method
         # By guest ID: completed migrations, whose source may restart and deliver its last packets.
         self.arrivals: dict[str, Record] = {}
@@ -169,22 +171,25 @@ class Receiver:
         process = None
         try:
             if await self._admit_copy_process(stream):
-                process = CopyProcess(stream, self._table.context.message_codec)
+                process = self._fork_server.start_process(stream)
             identity, hello = await stream.run(lambda: self._receive_hello(stream, process))
             guest = self._authorize(identity, hello)
             if hello.purpose != "pages":
                 await self.disconnect(hello.guest_id)  # The source has given up its earlier stream.
                 guest = self._authorize(identity, hello)
             self._guest_ids[asyncio.current_task()] = hello.guest_id  # type: ignore[index]
+            if isinstance(hello, FramesHello):
+                await self._receive_frames(stream, hello, guest)
+                return
             if hello.purpose == "pages":
-                request = await self._receive_pages(stream, process, guest)
+                request = await self._receive_pages(stream, process, hello, guest)
                 raise ValueError(f"expected Pages, received {type(request).__name__}")
             stream.disable_timeout()
             if hello.purpose == "copy":
                 save_stage(self._table, guest, "receiving")
                 self._copy_process_quota = min(
-                    self._copy_process_quota + MAX_COPY_PROCESS_COUNT,
-                    self._count_receiving_guests() * MAX_COPY_PROCESS_COUNT,
+                    self._copy_process_quota + MAX_TLS_PROCESS_COUNT,
+                    self._count_receiving_guests() * MAX_TLS_PROCESS_COUNT,
                 )
                 await self._send_fallback_address(stream, guest)
                 await self._method.receive_guest(stream, guest)
@@ -205,7 +210,7 @@ class Receiver:
     async def _send_fallback_address(self, stream: Stream, guest: Guest) -> None:
         if (record := get_record(guest)) is not None:
             address = self._get_fallback_address(record.destination_address)
-            await stream.run(functools.partial(stream.send_fallback_address, address))
+            await stream.run(functools.partial(stream.send, FallbackAddress(address)))
 
     def _count_receiving_guests(self) -> int:
         records = filter(None, map(get_record, self._table.guests.values()))
@@ -220,8 +225,18 @@ class Receiver:
         self._copy_process_quota -= is_admitted
         return is_admitted
 
+    async def _receive_frames(self, stream: Stream, hello: FramesHello, guest: Guest) -> None:
+        """The connection leaves TLS, so the source learns of an error only by its end."""
+        process = self._fork_server.start_process(stream)
+        try:
+            await self._receive_pages(stream, process, hello, guest)
+        except ConnectionError:
+            raise
+        except (OSError, ValueError) as error:
+            _log.warning("ending a page stream of %s: %s", hello.guest_id, error)
+
     async def _receive_pages(
-        self, stream: Stream, process: CopyProcess | None, guest: Guest
+        self, stream: Stream, process: CopyProcess | None, hello: Hello | FramesHello, guest: Guest
     ) -> object:
         if process is None:
             stream.disable_timeout()
@@ -232,7 +247,9 @@ class Receiver:
         memory = os.dup(guest.memory)  # Its number must stay valid until the process has a copy.
         self._copy_processes[process] = guest
         try:
-            return await stream.run(lambda: process.call(PageEndpoint.receive_rounds, memory))
+            if isinstance(hello, FramesHello):
+                await stream.run(functools.partial(stream.send, Accepted()))
+            return await stream.run(lambda: process.call(PageEndpoint.receive_pages, hello, memory))
         finally:
             del self._copy_processes[process]
             os.close(memory)
@@ -253,20 +270,22 @@ class Receiver:
         finally:
             merger.release()
 
-    def _receive_hello(self, stream: Stream, process: CopyProcess | None) -> tuple[Identity, Hello]:
+    def _receive_hello(
+        self, stream: Stream, process: CopyProcess | None
+    ) -> tuple[Identity, Hello | FramesHello]:
         if process is not None:
             identity, hello = process.call(PageEndpoint.accept, self._table.context.config.tls)
-            if hello.purpose != "pages":
-                raise ValueError(f"a {hello.purpose} stream offered the protocol {PAGES_PROTOCOL}")
+            if isinstance(hello, FramesHello) or hello.purpose != "pages":
+                raise ValueError(f"the stream of {hello} offered the protocol {PAGES_PROTOCOL}")
             return identity, hello
         if self._tls_context is None:
             context = create_context(self._table.context.config.tls, server_side=True)
-            context.set_alpn_protocols(STREAM_PROTOCOLS)
+            context.set_alpn_protocols([RELEASE_4_PROTOCOL])
             self._tls_context = context
         identity = stream.accept(self._tls_context)
         return identity, stream.receive_hello()
 
-    def _authorize(self, identity: Identity, hello: Hello) -> Guest:
+    def _authorize(self, identity: Identity, hello: Hello | FramesHello) -> Guest:
         guest = self._table.guests.get(hello.guest_id)
         record = None if guest is None else get_record(guest) or self.arrivals.get(hello.guest_id)
         if (

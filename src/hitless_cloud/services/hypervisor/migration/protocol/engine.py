@@ -9,6 +9,8 @@ from collections.abc import Awaitable, Callable, Iterable
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.memory.copy_process import ForkServer
+from hitless_cloud.services.hypervisor.migration.memory.sizing import COPY_PROCESS_MIN_MEMORY_MIB
 from hitless_cloud.services.hypervisor.migration.protocol.destination import (
     FLUSH_TIMEOUT_S,
     Receiver,
@@ -42,8 +44,9 @@ class MigrationEngine:
     def __init__(self, table: GuestTable, method: MigrationMethod) -> None:
         self._table = table
         self._method = method
-        self._link = Link(table.context)
-        self._receiver = Receiver(table, method)
+        self._fork_server = ForkServer(table.context.message_codec)
+        self._link = Link(table.context, self._fork_server)
+        self._receiver = Receiver(table, method, self._fork_server)
         self._sources: dict[str, Source] = {}
         self._copies: dict[str, asyncio.Task[None]] = {}
         self._cancelled_copies = weakref.WeakSet[asyncio.Task[None]]()
@@ -59,6 +62,8 @@ class MigrationEngine:
             if migration.phase == "aborting" or not self._receiver.has_stream(spec.guest_id):
                 await self._refuse_copy(spec.guest_id, migration.migration_id)
             return
+        if migration.phase == "preparing" and self._uses_copy_processes(spec):
+            self._fork_server.start()  # While the destination launches its guest.
         is_source = migration.source == self._table.context.config.node.name
         await self._finish_earlier_migration(spec.guest_id, migration, is_source)
         if is_source:
@@ -130,6 +135,7 @@ class MigrationEngine:
     def close(self) -> None:
         """Call once another process has the guests, so after `quiesce` or before `resume`."""
         self._method.close()
+        self._fork_server.stop()
         self._sources.clear()
 
     async def cancel(self, guest: Guest) -> None:
@@ -148,6 +154,11 @@ class MigrationEngine:
         """Stop reporting a lost guest that its tenant has deleted."""
         if self._absent_reports.pop(guest_id, None) is not None:
             self._table.context.report_change()
+
+    def _uses_copy_processes(self, spec: GuestSpec) -> bool:
+        config = self._table.context.config.hypervisor
+        is_process = config is not None and config.runtime == "process"
+        return is_process and spec.memory_mib >= COPY_PROCESS_MIN_MEMORY_MIB
 
     def _check_stalls(self) -> None:
         if causes := self.list_stall_causes():

@@ -16,33 +16,33 @@
     Forward                    ->   the first one starts the guest
                                <-   Accepted
 
-The pages of a large guest take one or two other streams, which begin with `Hello(pages)`. A round
-ends once each has had its `EndRound` accepted. Their TLS handshake offers PAGES_PROTOCOL, by which
-the destination passes them to a copy process; one that ignores it receives them in a thread.
+The pages of a large guest take other streams, each with a copy process at both ends, and a round
+ends once each has acknowledged it. From FRAMES_VERSION on, such a stream begins with `FramesHello`,
+and continues without TLS as `memory/frames.py` describes. Below that cap it begins with
+`Hello(pages)` and carries `Pages`, and its handshake offers PAGES_PROTOCOL, by which the
+destination passes it to a copy process.
 
-The source sends `UdpFlows`, and `datagrams` in a TCP socket's state, only if the TLS handshake has
-selected the protocol UDP_FLOWS_PROTOCOL. That does not depend on the cap, and a build that does not
-know these extensions never receives them. FALLBACK_PROTOCOL includes them, and makes the
-destination send `FallbackAddress` before it accepts `Hello(copy)`. EXPORT_SIZE_PROTOCOL includes
-both, and adds `ExportSize` and a socket's TCP_WINDOW_CLAMP.
+The destination sends `FallbackAddress` before it accepts `Hello(copy)`.
 
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)`, alternately to the migration address and the
 fallback address, and repeats `Forward` until it is accepted.
 """
 
-from typing import Literal
+from typing import Annotated, ClassVar, Literal
+
+from msgspec import Meta
 
 from hitless.protocol.configuration import Strict
 from hitless_cloud.linux.packets import Address
 from hitless_cloud.linux.tcp_repair import Connection
 
-UDP_FLOWS_PROTOCOL = "hitless-migration-udp-flows/1"
-FALLBACK_PROTOCOL = "hitless-migration-fallback/1"
-EXPORT_SIZE_PROTOCOL = "hitless-migration-export-size/1"
-# In the order of preference.
-STREAM_PROTOCOLS = (EXPORT_SIZE_PROTOCOL, FALLBACK_PROTOCOL, UDP_FLOWS_PROTOCOL)
+# ALPN names, for a peer below FRAMES_VERSION only. Unless the handshake selects the first, release 4
+# omits FallbackAddress, ExportSize, UdpFlows and parts of a socket's state. Nothing here reads it.
+RELEASE_4_PROTOCOL = "hitless-migration-export-size/1"
 PAGES_PROTOCOL = "hitless-migration-pages/1"
+FRAMES_VERSION = 5
+KEY_SIZE = 32
 AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 
 
@@ -122,6 +122,19 @@ class ExportSize(Strict, frozen=True):
     size: int  # At the volume's last connection. A smaller export was lost and created again.
 
 
+class FramesHello(Strict, frozen=True):
+    """Opens a stream for pages. Each key is new, and encrypts what that end sends."""
+
+    guest_id: str
+    migration_id: str
+    source_key: Annotated[bytes, Meta(min_length=KEY_SIZE, max_length=KEY_SIZE)]
+    destination_key: Annotated[bytes, Meta(min_length=KEY_SIZE, max_length=KEY_SIZE)]
+    purpose: ClassVar[str] = "pages"
+
+    def __repr__(self) -> str:
+        return f"FramesHello({self.guest_id!r}, {self.migration_id!r})"  # Without the keys.
+
+
 STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused, MachineState)
 # A message's index here is its kind in the frame header: append only.
-MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress, ExportSize)
+MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress, ExportSize, FramesHello)

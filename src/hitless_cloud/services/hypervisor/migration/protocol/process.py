@@ -1,27 +1,41 @@
 """The migration method of process guests."""
 
 import asyncio
+import contextlib
 import functools
 import logging
-import os
 import time
 from collections.abc import Awaitable
 
-from hitless.placement.convergence import MAX_THROTTLE_RATIO, predict_precopy
+from hitless.placement.convergence import (
+    MAX_THROTTLE_RATIO,
+    SHRINK_RATIO,
+    compute_copy_rate,
+    predict_precopy,
+)
 from hitless.protocol.guest import INCOMING_VARIABLE
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.memory.dirty import (
-    MIB,
+from hitless_cloud.services.hypervisor.migration.memory.activity import Activity
+from hitless_cloud.services.hypervisor.migration.memory.monitor import (
     SAMPLE_INTERVAL_S,
     ActivityMonitor,
-    WriteTracker,
 )
 from hitless_cloud.services.hypervisor.migration.memory.pages import receive_rounds
 from hitless_cloud.services.hypervisor.migration.memory.precopy import Precopy
-from hitless_cloud.services.hypervisor.migration.memory.untracked import open_for_copy
+from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB, get_resident_size
+from hitless_cloud.services.hypervisor.migration.memory.sizing import (
+    CopyPlan,
+    discount_deltas,
+    plan_copy,
+)
+from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
 from hitless_cloud.services.hypervisor.migration.protocol import parking
-from hitless_cloud.services.hypervisor.migration.protocol.messages import Checkpoint, MigrationError
+from hitless_cloud.services.hypervisor.migration.protocol.messages import (
+    FRAMES_VERSION,
+    Checkpoint,
+    MigrationError,
+)
 from hitless_cloud.services.hypervisor.migration.protocol.source import Source
 from hitless_cloud.services.hypervisor.migration.protocol.stream import (
     Stream,
@@ -37,15 +51,10 @@ from hitless_cloud.services.messages import GuestSpec, MigrationSpec
 from hitless_cloud.services.retry import repeat_forever
 
 TRANSFERABLE_TIMEOUT_S = 15.0
-COPY_PROCESS_MIN_MEMORY_MIB = 64  # Copying less takes less CPU time than starting a process.
 _ATTEMPT_INTERVAL_S = 0.1
 _DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision and held packets.
 _INCOMING_TIMEOUT_S = 5.0
 _MAX_SYNC_WITHOUT_ROUND_S = 0.005  # The guest keeps writing during the sync.
-# One stream saturates a core at each end at about 700 MiB/s; a third gained nothing measurable
-# (journal/design/migration.md). A drain admits at least a quarter of a link, so 10 GbE qualifies.
-_SECOND_STREAM_MIN_MIB_PER_S = 250
-_SECOND_STREAM_MIN_MEMORY_MIB = 128
 _log = logging.getLogger(__name__)
 
 
@@ -63,47 +72,56 @@ class ProcessMethod:
         guest = source.guest
         max_ratio = min(spec.max_throttle_ratio, MAX_THROTTLE_RATIO)
         throttle_ratio = await self._choose_throttle(guest, spec.link_mib_per_s, max_ratio)
-        tracker = self._monitor.get_tracker(guest)
-        memory = open_for_copy(guest.memory)
-        tracker.reserved = True
-        try:
+        tracker = self._monitor.get_meter(guest).tracker
+        async with contextlib.AsyncExitStack() as stack:
+            memory = stack.enter_context(tracker.open_memory())
+            tracker.reserved = True
+            stack.callback(tracker.release)
             stream = await source.connect()
-            await stream.run(functools.partial(_start_tracking, tracker, guest))
+            await stream.run(functools.partial(_start_tracking, tracker))
             await stream.run(functools.partial(sockets.check_socket_count, guest))
-            processes = await source.start_copy_processes(
-                _choose_process_count(guest.spec.memory_mib, spec.link_mib_per_s), memory
+            plan = self._plan_copy(guest, spec.link_mib_per_s, stream.version)
+            page_streams = source.link.open_page_streams(
+                guest.spec.guest_id, spec, stream.version, memory, plan.process_count
             )
             precopy = Precopy(
                 guest,
                 memory,
                 tracker,
                 stream,
-                processes,
-                source.link,
+                await stack.enter_async_context(page_streams),
+                source.link.available_event,
                 spec.link_mib_per_s,
                 source.report_progress,
             )
-            precopy.throttle.ratio = throttle_ratio
+            precopy.throttle.ratio, precopy.cache_size = throttle_ratio, int(plan.cache_mib * MIB)
+            await self._copy_and_switch(source, tracker, stream, precopy, max_ratio)
+
+    async def _copy_and_switch(
+        self,
+        source: Source,
+        tracker: WriteTracker,
+        stream: Stream,
+        precopy: Precopy,
+        max_ratio: float,
+    ) -> None:
+        guest = source.guest
+        await precopy.converge(max_ratio)
+        sync_start_time = time.monotonic()
+        await stream.run(source.decision.persist_preparation)
+        if time.monotonic() - sync_start_time > _MAX_SYNC_WITHOUT_ROUND_S:
             await precopy.converge(max_ratio)
-            sync_start_time = time.monotonic()
-            await stream.run(source.decision.persist_preparation)
-            if time.monotonic() - sync_start_time > _MAX_SYNC_WITHOUT_ROUND_S:
-                await precopy.converge(max_ratio)
-            deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
-            fragments = FragmentWatch(guest)
-            while retry_reason := await self._attempt_switch(
-                source, tracker, stream, precopy, fragments, max_ratio
-            ):
-                _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, retry_reason)
-                if time.monotonic() > deadline:
-                    detail = f"no switchover in {TRANSFERABLE_TIMEOUT_S:g} s: {retry_reason}"
-                    raise MigrationError(retry_reason.reason, detail)
-                await asyncio.sleep(_ATTEMPT_INTERVAL_S)
-                await precopy.converge(max_ratio)
-        finally:
-            tracker.end_watch()
-            os.close(memory)
-            tracker.reserved = False
+        deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
+        fragments = FragmentWatch(guest)
+        while retry_reason := await self._attempt_switch(
+            source, tracker, stream, precopy, fragments, max_ratio
+        ):
+            _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, retry_reason)
+            if time.monotonic() > deadline:
+                detail = f"no switchover in {TRANSFERABLE_TIMEOUT_S:g} s: {retry_reason}"
+                raise MigrationError(retry_reason.reason, detail)
+            await asyncio.sleep(_ATTEMPT_INTERVAL_S)
+            await precopy.converge(max_ratio)
 
     async def receive_guest(self, stream: Stream, guest: Guest) -> None:
         async with asyncio.timeout(_INCOMING_TIMEOUT_S):
@@ -129,22 +147,46 @@ class ProcessMethod:
     ) -> float:
         """Return the throttle ratio with which pre-copy is expected to converge."""
 
+        def estimate_demand() -> Activity:
+            """Return the guest's activity as writes of whole pages."""
+            activity = self._get_activity(guest)
+            if self._table.context.membership.state.cap < FRAMES_VERSION:
+                return activity
+            return discount_deltas(guest.spec.memory_mib, activity, link_mib_per_s)
+
         def will_converge(ratio: float) -> bool:
-            dirty_mib_per_s = (guest.dirty_mib_per_s or 0) * (1 - ratio)
-            sizes = (guest.spec.memory_mib, dirty_mib_per_s, guest.working_set_mib or 0)
+            demand, resident_mib = estimate_demand(), get_resident_size(guest.memory) / MIB
+            sizes = (resident_mib, demand.dirty_mib_per_s * (1 - ratio), demand.working_set_mib)
             return not link_mib_per_s or predict_precopy(*sizes, link_mib_per_s).converges
 
-        reset_time = self._monitor.get_tracker(guest).reset_time
+        reset_time = self._monitor.get_meter(guest).tracker.reset_time
         is_stale = reset_time is not None and time.monotonic() - reset_time > 2 * SAMPLE_INTERVAL_S
         if is_stale or not will_converge(0):
             await self._monitor.update_guests([guest])  # It may have become busy or quiet since.
         for ratio in (0, max_ratio):
             if will_converge(ratio):
                 return ratio
+        demand = estimate_demand()
         raise MigrationError(
             "not_converging",
-            f"the guest writes {guest.dirty_mib_per_s:.0f} MiB/s to a working set of "
-            f"{guest.working_set_mib:.0f} MiB, and the link carries {link_mib_per_s:.0f} MiB/s",
+            f"the guest writes {demand.dirty_mib_per_s:.0f} MiB/s to a working set of "
+            f"{demand.working_set_mib:.0f} MiB, and a copy at {link_mib_per_s:.0f} MiB/s converges "
+            f"only below {compute_copy_rate(link_mib_per_s) * SHRINK_RATIO:.0f} MiB/s",
+        )
+
+    def _get_activity(self, guest: Guest) -> Activity:
+        """Until this hypervisor has measured `guest`, return its predecessor's report."""
+        reported = Activity(guest.dirty_mib_per_s or 0, guest.working_set_mib or 0)
+        return self._monitor.get_meter(guest).activity or reported
+
+    def _plan_copy(self, guest: Guest, admitted_mib_per_s: float, version: int) -> CopyPlan:
+        return plan_copy(
+            guest.spec.memory_mib,
+            get_resident_size(guest.memory) / MIB,
+            self._get_activity(guest),
+            admitted_mib_per_s,
+            self._table.context.config.node.migration_mib_per_s,
+            has_frames=version >= FRAMES_VERSION,
         )
 
     async def _attempt_switch(
@@ -188,18 +230,10 @@ class ProcessMethod:
         return None
 
 
-def _choose_process_count(memory_mib: int, link_mib_per_s: float) -> int:
-    """A `link_mib_per_s` of 0 means no limit."""
-    if memory_mib < COPY_PROCESS_MIN_MEMORY_MIB:
-        return 0
-    is_slow_link = 0 < link_mib_per_s < _SECOND_STREAM_MIN_MIB_PER_S
-    return 1 if is_slow_link or memory_mib < _SECOND_STREAM_MIN_MEMORY_MIB else 2
-
-
-def _start_tracking(tracker: WriteTracker, guest: Guest) -> None:
+def _start_tracking(tracker: WriteTracker) -> None:
     try:
         tracker.get_written_size()
-        tracker.watch_untracked_writes(guest.memory)
+        tracker.watch_untracked_writes()
     except OSError as error:
         raise MigrationError("not_migratable", f"cannot track its writes: {error}") from None
 

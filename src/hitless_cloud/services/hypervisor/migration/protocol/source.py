@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import socket
 import time
 from collections.abc import Awaitable
 
@@ -10,7 +9,6 @@ from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess
 from hitless_cloud.services.hypervisor.migration.protocol.forwarding import MigrationRelay
 from hitless_cloud.services.hypervisor.migration.protocol.link import Link
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
@@ -22,7 +20,7 @@ from hitless_cloud.services.hypervisor.migration.protocol.messages import (
 )
 from hitless_cloud.services.hypervisor.migration.protocol.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.protocol.record import Decision, Record, save_stage
-from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream, gather_or_cancel
+from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream
 from hitless_cloud.services.hypervisor.migration.sockets.rebuild_log import RebuildLog
 from hitless_cloud.services.hypervisor.nbd import read_export_size
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
@@ -181,24 +179,9 @@ class Source:
         await stream.run(self.spool.create)
         await stream.run(self.rebuild_log.create)
         await stream.run(lambda: self.forwarder.save_fallback_address(stream.fallback_address))
-        self._limit_rate(stream, 1)
-        return stream
-
-    async def start_copy_processes(self, count: int, memory: int) -> dict[Stream, CopyProcess]:
-        """Return `count` streams for pages, with their processes. `migrate` ends them."""
-        hello = Hello(self.guest.spec.guest_id, self._record.migration_id, "pages")
-        streams = [Stream(socket.socket(), self._table.context.message_codec) for _ in range(count)]
-        self._streams += streams
-        processes = await gather_or_cancel(
-            self.link.start_copy_process(stream, self._record, hello, memory) for stream in streams
-        )
-        for stream in streams:
-            self._limit_rate(stream, count)
-        return dict(zip(streams, processes, strict=True))
-
-    def _limit_rate(self, stream: Stream, stream_count: int) -> None:
         host_mib_per_s = self._table.context.config.node.migration_mib_per_s
-        stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20 / stream_count)
+        stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20)
+        return stream
 
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
         """Switch to a destination that is ready, and send it `packets` ahead of those held."""

@@ -9,7 +9,7 @@ import contextlib
 import socket
 import ssl
 import struct
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
@@ -17,12 +17,11 @@ from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S, split_address
 from hitless.rpc.tls import Identity, get_identity
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
-    EXPORT_SIZE_PROTOCOL,
-    FALLBACK_PROTOCOL,
+    FRAMES_VERSION,
     MESSAGE_KINDS,
-    STREAM_PROTOCOLS,
     Accepted,
     FallbackAddress,
+    FramesHello,
     Hello,
     Refused,
 )
@@ -113,22 +112,6 @@ class Stream:
         self._tls = context.wrap_socket(self._socket.dup(), server_side=True)
         return get_identity(self._tls)
 
-    def is_extended(self) -> bool:
-        """Return whether both ends know the extensions that `messages.py` describes."""
-        return self._get_tls().selected_alpn_protocol() in STREAM_PROTOCOLS
-
-    def is_peer_current(self) -> bool:
-        """Return False if the other end is a hypervisor of hitless 0.1.0 or 0.2.0."""
-        return self._get_tls().selected_alpn_protocol() in (EXPORT_SIZE_PROTOCOL, FALLBACK_PROTOCOL)
-
-    def has_export_size_protocol(self) -> bool:
-        return self._get_tls().selected_alpn_protocol() == EXPORT_SIZE_PROTOCOL
-
-    def send_fallback_address(self, address: str) -> None:
-        """Send `address`, unless the source does not know the message."""
-        if self.is_peer_current():
-            self.send(FallbackAddress(address))
-
     def disable_timeout(self) -> None:
         self._get_tls().settimeout(None)
 
@@ -147,14 +130,9 @@ class Stream:
             size = min(max(size, _MIN_SEND_BUFFER_BYTES), 1 << 28)
             self._socket.setsockopt(socket.SOL_SOCKET, _SO_SNDBUFFORCE, size)
 
-    @contextlib.contextmanager
-    def coalesce_writes(self) -> Iterator[None]:
-        """Fill each segment within the block, instead of sending every TLS record at once."""
-        self._socket.setsockopt(socket.SOL_TCP, socket.TCP_CORK, 1)
-        try:
-            yield
-        finally:
-            self._socket.setsockopt(socket.SOL_TCP, socket.TCP_CORK, 0)
+    def set_corked(self, is_corked: bool) -> None:
+        """A corked stream fills each segment, instead of sending every TLS record at once."""
+        self._socket.setsockopt(socket.SOL_TCP, socket.TCP_CORK, is_corked)
 
     def send(self, message: object) -> None:
         body = self._codec.encode(message, self.version)
@@ -172,9 +150,11 @@ class Stream:
         self.version = version
         return message
 
-    def receive_hello(self) -> Hello:
+    def receive_hello(self) -> Hello | FramesHello:
         hello = self.receive(_MAX_HELLO_BYTES)
-        if not isinstance(hello, Hello):
+        if isinstance(hello, FramesHello) and self.version < FRAMES_VERSION:
+            raise ValueError(f"version {self.version} has no FramesHello")
+        if not isinstance(hello, Hello | FramesHello):
             raise ValueError(f"expected Hello, received {type(hello).__name__}")
         return hello
 

@@ -9,8 +9,9 @@ from collections.abc import Awaitable, Callable
 from hitless_cloud.linux import tcp_diag
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.memory.dirty import MIB, WriteTracker
 from hitless_cloud.services.hypervisor.migration.memory.precopy import Precopy
+from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
+from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
 from hitless_cloud.services.hypervisor.migration.protocol.messages import Checkpoint, SocketState
 from hitless_cloud.services.hypervisor.migration.protocol.parking import park_guest, resume_guest
 from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream
@@ -244,7 +245,7 @@ class Switchover:
 
     def _check_size(self, written_size: int) -> None:
         size = written_size + self._queued_size
-        if size / self._precopy.bytes_per_s > _MAX_PREDICTED_PAUSE_S:
+        if self._precopy.predict_pause_s(size) > _MAX_PREDICTED_PAUSE_S:
             raise NotTransferableError(
                 f"{written_size / MIB:.1f} MiB of RAM and {self._queued_size / MIB:.1f} MiB of TCP "
                 f"queues take over {_MAX_PREDICTED_PAUSE_S} s to copy"
@@ -252,12 +253,12 @@ class Switchover:
 
     def _send_checkpoint(self, deadline: float, before_checkpoint: Callable[[], None]) -> None:
         # No reset: if this attempt is cancelled, the next round still sees these pages.
-        ranges = self._tracker.scan(reset=False)
-        self._check_size(ranges.total_size)
-        self._precopy.send_last_round(ranges)
-        states = sockets.read_sockets(
-            self._guest, self._inodes, self._orphans.replacements, deadline
-        )
+        pages = self._tracker.scan(reset=False)
+        self._check_size(pages.data_size)
+        with self._precopy.send_last_round(pages):
+            states = sockets.read_sockets(
+                self._guest, self._inodes, self._orphans.replacements, deadline
+            )
         states += self._states_without_descriptor
         before_checkpoint()
         self._stream.call(Checkpoint(states))

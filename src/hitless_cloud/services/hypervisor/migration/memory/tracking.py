@@ -1,0 +1,209 @@
+"""Finds the pages that a guest writes.
+
+The RAM is tracked in slices, each from the first reset at which it holds data. Until then a seek
+shows that it is still a hole, so untouched memory costs neither page tables nor scan time.
+"""
+
+import array
+import asyncio
+import contextlib
+import os
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from hitless.linux.scheduling import iterate_throttled_chunks
+from hitless.protocol.guest import USERFAULT_DESCRIPTOR
+from hitless_cloud.linux import libc, userfaultfd
+from hitless_cloud.services.hypervisor.migration.memory.ranges import (
+    MIB,
+    PageSet,
+    find_data,
+    get_resident_size,
+)
+from hitless_cloud.services.hypervisor.migration.memory.untracked import (
+    UntrackedWrites,
+    open_for_copy,
+)
+
+SLICE_BYTES = 128 * MIB
+_MAX_SCAN_THREAD_COUNT = 8
+_MIN_SLICES_PER_THREAD = 16  # About 1 ms of scanning.
+_WATCH_LINGER_S = 2.0  # Closing a host's last watch takes 0.1 s, which would delay the next one.
+_scan_executor = ThreadPoolExecutor(_MAX_SCAN_THREAD_COUNT, "migration-scan")  # Starts on demand.
+
+
+class WriteTracker:
+    """The kernel keeps one record of written pages for each guest. Its methods block."""
+
+    def __init__(self, pid: int, memory: int) -> None:
+        """`memory` is the descriptor of the RAM that process `pid` maps."""
+        status = os.fstat(memory)
+        self.reserved = False  # By a migration, which would miss the pages that a sample reset.
+        self.reset_time: float | None = None
+        self.untracked_cause = ""  # Why the last scan returned all of the RAM.
+        self.tracked_slices: list[int] = []  # Their offsets, ascending.
+        self.size = status.st_size
+        self._pid = pid
+        self._memory = memory
+        self._inode = status.st_ino
+        self._address: int | None = None
+        self._resident_size = 0  # At the last reset.
+        self._lock = threading.RLock()
+        self._untracked: UntrackedWrites | None = None
+
+    def watch_untracked_writes(self) -> None:
+        """From now on, a write that bypasses the tracked mapping counts as one to all RAM."""
+        with self._lock:
+            self._untracked = UntrackedWrites(self._pid, self._memory, self._get_address())
+
+    def release(self) -> None:
+        """End a migration's reservation and watch. Call this in the event loop, after its scans."""
+        self.reserved = False
+        untracked, self._untracked = self._untracked, None
+        if untracked is not None:
+            loop = asyncio.get_running_loop()
+            loop.call_later(_WATCH_LINGER_S, loop.run_in_executor, None, untracked.close)
+
+    @contextlib.contextmanager
+    def open_memory(self) -> Iterator[int]:
+        """Yield a descriptor of the RAM with its own file offset, for reading."""
+        memory = open_for_copy(self._memory)
+        try:
+            if os.fstat(memory).st_ino != self._inode:
+                raise OSError(f"the RAM of process {self._pid} has been closed")
+            yield memory
+        finally:
+            os.close(memory)
+
+    def scan(self, *, reset: bool) -> PageSet:
+        """Return the pages written since the last reset. Raises OSError if that is unknown."""
+        with self._lock, self.open_memory() as memory:
+            address, resident_size = self._get_address(), get_resident_size(memory)
+            new_slices = self._find_new_slices(memory)
+            parts = self._scan_tracked_slices(reset)
+            data_size = sum(sum(part[1::2]) - sum(part[0::2]) for part in parts)
+            if new_slices:
+                growth_size = max(0, resident_size - self._resident_size)
+                data_size += min(growth_size, len(new_slices) * SLICE_BYTES)
+                parts += map(self._get_slice_boundaries, new_slices)
+                parts.sort(key=lambda part: part[0])
+            if reset:
+                self._track_slices(new_slices)
+                self.reset_time, self._resident_size = time.monotonic(), resident_size
+            if self._untracked is not None:
+                self.untracked_cause = self._untracked.find_cause(reset=reset)
+                if self.untracked_cause:
+                    return self._list_pages(sorted({*self.tracked_slices, *new_slices}))
+            return PageSet(array.array("Q", b"".join(parts)), address, data_size)
+
+    def list_tracked_pages(self) -> PageSet:
+        """Return pages that include all data as of the last reset."""
+        return self._list_pages(self.tracked_slices)
+
+    def get_written_size(self) -> int:
+        return self.scan(reset=False).data_size
+
+    def sample(self, *, reset: bool) -> tuple[float, PageSet] | None:
+        """Return the seconds and pages since the last reset, or None if they are unavailable."""
+        with self._lock, contextlib.suppress(OSError):
+            if not self.reserved:
+                start_time = self.reset_time
+                pages = self.scan(reset=reset)
+                if start_time is not None:
+                    return time.monotonic() - start_time, pages
+        return None
+
+    def _list_pages(self, slices: Sequence[int]) -> PageSet:
+        boundaries = array.array("Q", b"".join(map(self._get_slice_boundaries, slices)))
+        return PageSet(boundaries, self._get_address(), get_resident_size(self._memory))
+
+    def _get_slice_boundaries(self, offset: int) -> "array.array[int]":
+        address = self._get_address()
+        return array.array("Q", (address + offset, address + min(offset + SLICE_BYTES, self.size)))
+
+    def _find_new_slices(self, memory: int) -> list[int]:
+        """Return the offsets of the untracked slices that hold data."""
+        new_slices, offset = [], 0
+        for tracked_offset in (*self.tracked_slices, self.size):
+            while offset < tracked_offset:
+                data_offset = find_data(memory, offset)
+                if data_offset is None or data_offset >= tracked_offset:
+                    break
+                new_slices.append(data_offset - data_offset % SLICE_BYTES)
+                offset = new_slices[-1] + SLICE_BYTES
+            offset = tracked_offset + SLICE_BYTES
+        return new_slices
+
+    def _scan_tracked_slices(self, reset: bool) -> "list[array.array[int]]":
+        """Return the written ranges of each slice that has any. Only a migration uses threads."""
+        slices = self.tracked_slices
+        thread_count = min(len(slices) // _MIN_SLICES_PER_THREAD, _MAX_SCAN_THREAD_COUNT)
+        with self._open_pagemap() as pagemap:
+            if not self.reserved or thread_count < 2:
+                return self._scan_slices(pagemap, slices, reset)
+            length = -(-len(slices) // thread_count)
+            groups = (slices[index : index + length] for index in range(0, len(slices), length))
+            futures = [_scan_executor.submit(self._scan_slices, pagemap, g, reset) for g in groups]
+            for future in futures:
+                future.exception()  # All must have ended before `pagemap` is closed.
+            return [part for future in futures for part in future.result()]
+
+    def _scan_slices(
+        self, pagemap: int, slices: Sequence[int], reset: bool
+    ) -> "list[array.array[int]]":
+        scanner, parts = userfaultfd.PageScanner(pagemap, min(self.size, SLICE_BYTES)), []
+        for index, _ in iterate_throttled_chunks(0, len(slices), 1):
+            start, end = self._get_slice_boundaries(slices[index])
+            if part := scanner.scan_written_pages(start, end, reset=reset):
+                parts.append(part)
+        return parts
+
+    @contextlib.contextmanager
+    def _open_pagemap(self) -> Iterator[int]:
+        """Enables write tracking first, unless this or an earlier hypervisor has."""
+        address = self._get_address()
+        with open(f"/proc/{self._pid}/pagemap", "rb", buffering=0) as pagemap:
+            try:
+                scanner = userfaultfd.PageScanner(pagemap.fileno(), userfaultfd.PAGE_SIZE)
+                scanner.scan_written_pages(address, address + userfaultfd.PAGE_SIZE, reset=False)
+            except PermissionError:
+                with self._open_userfault() as userfault:
+                    userfaultfd.enable_write_tracking(userfault, address, self.size)
+            yield pagemap.fileno()
+
+    def _track_slices(self, slices: Sequence[int]) -> None:
+        if not slices:
+            return
+        with self._open_userfault() as userfault:
+            for index, _ in iterate_throttled_chunks(0, len(slices), 1):
+                start, end = self._get_slice_boundaries(slices[index])
+                userfaultfd.protect_pages(userfault, start, end - start)
+        self.tracked_slices = sorted((*self.tracked_slices, *slices))
+
+    @contextlib.contextmanager
+    def _open_userfault(self) -> Iterator[int]:
+        # Closing a copy of any other file could block, for example on the guest's volume.
+        target = os.readlink(f"/proc/{self._pid}/fd/{USERFAULT_DESCRIPTOR}")
+        if target != "anon_inode:[userfaultfd]":
+            raise OSError(f"descriptor {USERFAULT_DESCRIPTOR} is {target}, not a userfaultfd")
+        with contextlib.ExitStack() as stack:
+            process = os.pidfd_open(self._pid)
+            stack.callback(os.close, process)
+            userfault = libc.pidfd_getfd(process, USERFAULT_DESCRIPTOR)
+            stack.callback(os.close, userfault)
+            yield userfault
+
+    def _get_address(self) -> int:
+        self._address = self._address or self._find_mapping()
+        return self._address
+
+    def _find_mapping(self) -> int:
+        for line in Path(f"/proc/{self._pid}/maps").read_text(errors="replace").splitlines():
+            addresses, permissions, _, _, inode, *_ = line.split()
+            start, end = (int(address, 16) for address in addresses.split("-"))
+            if (int(inode), permissions, end - start) == (self._inode, "rw-s", self.size):
+                return start
+        raise OSError(f"process {self._pid} has no shared mapping of its {self.size} bytes of RAM")
