@@ -11,7 +11,6 @@ from tests.migration.clients import Load
 from tests.migration.cluster import MIGRATION_PORT, run_cluster
 from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.migration.test_migration import read_sent_size, wait_for_activity
-
 from tests.support.waiting import wait_until
 
 MIB = 1 << 20

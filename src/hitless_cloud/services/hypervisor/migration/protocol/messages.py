@@ -37,8 +37,8 @@ from hitless.protocol.configuration import Strict
 from hitless_cloud.linux.packets import Address
 from hitless_cloud.linux.tcp_repair import Connection
 
-# ALPN names, for a peer below FRAMES_VERSION only. Unless the handshake selects the first, release 4
-# omits FallbackAddress, ExportSize, UdpFlows and parts of a socket's state. Nothing here reads it.
+# ALPN names, for peers of release 4. Unless the handshake selects the first, such a peer omits
+# FallbackAddress, ExportSize, UdpFlows and parts of a socket's state. This release always has them.
 RELEASE_4_PROTOCOL = "hitless-migration-export-size/1"
 PAGES_PROTOCOL = "hitless-migration-pages/1"
 FRAMES_VERSION = 5
