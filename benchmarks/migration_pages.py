@@ -173,7 +173,11 @@ async def run_case(guest_path, name, case):
     )
     patches = (ABLATIONS[case.without],) * 2
     async with run_cluster(
-        guest_path, case.link_mib_per_s, patches, release=case.release
+        guest_path,
+        case.link_mib_per_s,
+        patches,
+        release=case.release,
+        host_mib_per_s=case.link_mib_per_s,
     ) as cluster:
         spec = await cluster.start_guest(case.memory_mib, workload)
         guest, neighbour = await connect(spec), await connect(await cluster.start_guest())

@@ -10,6 +10,7 @@ import functools
 import itertools
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -81,7 +82,7 @@ def create_namespace():
 
 
 class MigrationHost(Host):
-    def __init__(self, directory, config, index, release):
+    def __init__(self, directory, config, index, release, link_mib_per_s):
         super().__init__(directory, config)
         self.first_release = release
         self.address = f"10.7.0.{index + 1}"
@@ -94,6 +95,8 @@ class MigrationHost(Host):
         conductor = json.dumps(f"{CLIENT_ADDRESS}:{CONDUCTOR_PORT}")
         content = path.read_text().replace(f'"127.0.0.1:{CONDUCTOR_PORT}"', conductor)
         tunnel_address = f'tunnel_address = "{self.address}"'
+        rate = f"migration_mib_per_s = {link_mib_per_s}"
+        content = re.sub("migration_mib_per_s = .*", rate, content)
         path.write_text(content.replace('tunnel_address = ""', tunnel_address))
         run_ip(f"link add host{index} type veth peer name uplink netns {self.namespace_path}")
         run_ip(f"link set host{index} master switch up")
@@ -257,10 +260,12 @@ def start_storage(directory):
 
 
 @contextlib.asynccontextmanager
-async def run_cluster(guest_path, link_mib_per_s=100, patches=("", ""), config=None, release=1):
+async def run_cluster(
+    guest_path, link_mib_per_s=100, patches=("", ""), config=None, release=1, host_mib_per_s=0
+):
     """`patches` holds, for each hypervisor, Python statements for `PATCHED_PROGRAM`.
 
-    `release` is that of both hypervisors, and the cap.
+    `release` is that of both hypervisors, and the cap. `host_mib_per_s` is their configured link.
     """
     with contextlib.ExitStack() as stack:
 
@@ -276,7 +281,10 @@ async def run_cluster(guest_path, link_mib_per_s=100, patches=("", ""), config=N
         storage = stack.enter_context(start_storage(create_directory()))
         stack.callback(storage.kill)
         config = config or HypervisorConfig((str(guest_path),))
-        hosts = [MigrationHost(create_directory(), config, index, release) for index in range(2)]
+        hosts = [
+            MigrationHost(create_directory(), config, index, release, host_mib_per_s)
+            for index in range(2)
+        ]
         for host in hosts:
             stack.callback(os.close, host.namespace)
             stack.callback(host.shut_down)

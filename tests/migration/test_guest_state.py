@@ -142,7 +142,7 @@ async def test_large_guest_is_refused_only_while_a_child_can_write_its_ram(
     statement, expected_reason
 ):
     async with run_scripted_guest(memory_mib=32) as (cluster, spec):
-        assert await execute(spec, statement) is None
+        assert await execute(spec, f"ram[:] = os.urandom(len(ram)); {statement}") is None
         migration = await cluster.start_migration(spec)
         assert (await migration.wait_for_outcome()).reason == expected_reason
 

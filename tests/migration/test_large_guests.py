@@ -38,7 +38,7 @@ async def test_untouched_memory_is_neither_sent_nor_allocated(guest_path, releas
 
 async def test_guest_that_changes_a_few_words_converges_above_the_link_rate(guest_path):
     workload = Workload(7, 120, 0.25, writes_randomly=True, changed_word_count=4)
-    async with run_cluster(guest_path, link_mib_per_s=60, release=5) as cluster:
+    async with run_cluster(guest_path, link_mib_per_s=60, release=5, host_mib_per_s=60) as cluster:
         spec = await cluster.start_guest(64, workload)
         async with Load(spec.address, 7, bulk=False, changed_word_count=4):
             # The report counts the size of the deltas, once the hypervisor has measured that.

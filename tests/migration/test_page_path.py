@@ -13,12 +13,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hitless_cloud.linux import libc
+from hitless_cloud.linux.sparse_files import get_resident_size
 from hitless_cloud.services.hypervisor.migration.memory import deltas, frames, pages
 from hitless_cloud.services.hypervisor.migration.memory.ranges import (
     MIB,
     STRIPE_BYTES,
     PageSet,
-    get_resident_size,
     list_page_offsets,
     merge_pages,
     split_into_batches,

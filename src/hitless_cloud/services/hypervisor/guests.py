@@ -27,6 +27,7 @@ from hitless.rpc.tasks import TaskSet
 from hitless_cloud.linux import libc, tun
 from hitless_cloud.linux.fuse import MAX_TRANSFER_BYTES
 from hitless_cloud.linux.namespaces import enter_network_namespace
+from hitless_cloud.linux.sparse_files import find_data
 from hitless_cloud.services.hypervisor import cpu_shares
 from hitless_cloud.services.hypervisor.guest import DESCRIPTOR_COUNT, Guest
 from hitless_cloud.services.hypervisor.kernel_path import KernelPath
@@ -65,8 +66,11 @@ def read_pid(pidfd: int) -> int:
 
 
 def _free_memory(memory: int) -> None:
-    for start, end in iterate_throttled_chunks(0, os.fstat(memory).st_size, _RELEASE_CHUNK_BYTES):
-        libc.punch_hole(memory, start, end - start)
+    size = os.fstat(memory).st_size
+    for _ in iterate_throttled_chunks(0, size, _RELEASE_CHUNK_BYTES):
+        if (offset := find_data(memory, 0)) is None:
+            return
+        libc.punch_hole(memory, offset - offset % _RELEASE_CHUNK_BYTES, _RELEASE_CHUNK_BYTES)
 
 
 def _delete_guest_tun(guest_tun: int, network_namespace: int) -> None:

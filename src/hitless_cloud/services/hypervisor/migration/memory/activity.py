@@ -1,6 +1,7 @@
 """Measures how fast a guest writes, to how much of its RAM, and how much of each page."""
 
 import contextlib
+import itertools
 import os
 import random
 import time
@@ -33,13 +34,17 @@ class Activity(NamedTuple):
 def estimate_activity(samples: Sequence[tuple[float, float]], long_term_mib: float = 0) -> Activity:
     """`samples` holds the seconds since a reset and the MiB written by then, in time order."""
     elapsed_s, written_mib = samples[-1]
-    if written_mib < IDLE_MIB:
-        return Activity(written_mib / elapsed_s, max(written_mib, long_term_mib))
     working_set_mib = max(written_mib, long_term_mib)
-    # Random writes hit a written page again with a probability of its share of the working set.
-    unsaturated = [sample for sample in samples if sample[1] <= working_set_mib / 5]
-    window_s, window_mib = unsaturated[-1] if unsaturated else samples[0]
-    return Activity(max(window_mib / window_s, written_mib / elapsed_s), working_set_mib)
+    if written_mib < IDLE_MIB:
+        return Activity(written_mib / elapsed_s, working_set_mib)
+    # A scan takes time, so a window's length is inexact. The time between two is exact.
+    (first_s, first_mib), rate = samples[0], samples[0][1] / samples[0][0]
+    later_mibs = [*(mib for _, mib in samples[2:]), 0]
+    for (window_s, window_mib), later_mib in zip(samples[1:], later_mibs, strict=True):
+        # Random writes hit a written page again with a probability of its share of the working set.
+        if window_mib <= working_set_mib / 5 or window_mib <= later_mib / 3:
+            rate = (window_mib - first_mib) / (window_s - first_s)
+    return Activity(max(rate, written_mib / elapsed_s), working_set_mib)
 
 
 class ActivityMeter:
@@ -135,9 +140,9 @@ class ActivityMeter:
 def measure_activity(meters: Sequence[ActivityMeter], *, measures_deltas: bool) -> None:
     """Sample each guest once, and then the busy and the new ones in `WINDOWS_S`. Blocks."""
     busy_meters = [meter for meter in meters if meter.start_sample(measures_deltas)]
-    start_time = time.monotonic()
-    for window_s in WINDOWS_S if busy_meters else ():
-        time.sleep(max(0, start_time + window_s - time.monotonic()))
+    # Each wait follows the scans, so the windows stay apart however long those take.
+    for earlier_s, window_s in itertools.pairwise((0, *WINDOWS_S) if busy_meters else ()):
+        time.sleep(window_s - earlier_s)
         for meter in busy_meters:
             meter.add_window()
     for meter in busy_meters:

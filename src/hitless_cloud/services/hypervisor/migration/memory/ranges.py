@@ -2,8 +2,6 @@
 
 import array
 import bisect
-import errno
-import os
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -88,18 +86,3 @@ def merge_ranges(ranges: Iterable[Range]) -> list[Range]:
 
 def merge_pages(page_offsets: Iterable[int]) -> list[Range]:
     return merge_ranges((offset, PAGE_SIZE) for offset in page_offsets)
-
-
-def find_data(memory: int, offset: int) -> int | None:
-    """Return the first offset from `offset` on that is in no hole. This moves the file offset."""
-    try:
-        return os.lseek(memory, offset, os.SEEK_DATA)
-    except OSError as error:
-        if error.errno != errno.ENXIO:
-            raise
-        return None
-
-
-def get_resident_size(memory: int) -> int:
-    """Return the bytes of the RAM `memory` that are no holes, swapped pages included."""
-    return os.fstat(memory).st_blocks * 512

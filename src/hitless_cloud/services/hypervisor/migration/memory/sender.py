@@ -7,12 +7,12 @@ import time
 from collections.abc import Callable, Iterator
 from typing import NamedTuple, Protocol
 
+from hitless_cloud.linux.sparse_files import find_data
 from hitless_cloud.linux.userfaultfd import PAGE_SIZE
 from hitless_cloud.services.hypervisor.migration.memory.ranges import (
     STRIPE_BYTES,
     PageSet,
     Range,
-    find_data,
     list_page_offsets,
     merge_pages,
     split_into_batches,

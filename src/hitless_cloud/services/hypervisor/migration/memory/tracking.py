@@ -17,11 +17,10 @@ from pathlib import Path
 from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 from hitless_cloud.linux import libc, userfaultfd
+from hitless_cloud.linux.sparse_files import find_data, get_resident_size
 from hitless_cloud.services.hypervisor.migration.memory.ranges import (
     MIB,
     PageSet,
-    find_data,
-    get_resident_size,
 )
 from hitless_cloud.services.hypervisor.migration.memory.untracked import (
     UntrackedWrites,
@@ -42,7 +41,7 @@ class WriteTracker:
         """`memory` is the descriptor of the RAM that process `pid` maps."""
         status = os.fstat(memory)
         self.reserved = False  # By a migration, which would miss the pages that a sample reset.
-        self.reset_time: float | None = None
+        self.reset_time: float | None = None  # The middle of the last scan with a reset.
         self.untracked_cause = ""  # Why the last scan returned all of the RAM.
         self.tracked_slices: list[int] = []  # Their offsets, ascending.
         self.size = status.st_size
@@ -82,7 +81,7 @@ class WriteTracker:
         """Return the pages written since the last reset. Raises OSError if that is unknown."""
         with self._lock, self.open_memory() as memory:
             address, resident_size = self._get_address(), get_resident_size(memory)
-            new_slices = self._find_new_slices(memory)
+            start_time, new_slices = time.monotonic(), self._find_new_slices(memory)
             parts = self._scan_tracked_slices(reset)
             data_size = sum(sum(part[1::2]) - sum(part[0::2]) for part in parts)
             if new_slices:
@@ -92,7 +91,8 @@ class WriteTracker:
                 parts.sort(key=lambda part: part[0])
             if reset:
                 self._track_slices(new_slices)
-                self.reset_time, self._resident_size = time.monotonic(), resident_size
+                self.reset_time = (start_time + time.monotonic()) / 2
+                self._resident_size = resident_size
             if self._untracked is not None:
                 self.untracked_cause = self._untracked.find_cause(reset=reset)
                 if self.untracked_cause:
@@ -110,10 +110,10 @@ class WriteTracker:
         """Return the seconds and pages since the last reset, or None if they are unavailable."""
         with self._lock, contextlib.suppress(OSError):
             if not self.reserved:
-                start_time = self.reset_time
+                reset_time, start_time = self.reset_time, time.monotonic()
                 pages = self.scan(reset=reset)
-                if start_time is not None:
-                    return time.monotonic() - start_time, pages
+                if reset_time is not None:
+                    return (start_time + time.monotonic()) / 2 - reset_time, pages
         return None
 
     def _list_pages(self, slices: Sequence[int]) -> PageSet:

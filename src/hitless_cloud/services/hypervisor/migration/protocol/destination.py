@@ -20,6 +20,7 @@ from hitless_cloud.services.hypervisor.migration.memory.sizing import MAX_TLS_PR
 from hitless_cloud.services.hypervisor.migration.protocol.forwarding import BATCH_LENGTH
 from hitless_cloud.services.hypervisor.migration.protocol.merging import PacketMerger
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
+    FRAMES_VERSION,
     PAGES_PROTOCOL,
     RELEASE_4_PROTOCOL,
     Accepted,
@@ -187,10 +188,11 @@ class Receiver:
             stream.disable_timeout()
             if hello.purpose == "copy":
                 save_stage(self._table, guest, "receiving")
-                self._copy_process_quota = min(
-                    self._copy_process_quota + MAX_TLS_PROCESS_COUNT,
-                    self._count_receiving_guests() * MAX_TLS_PROCESS_COUNT,
-                )
+                if stream.version < FRAMES_VERSION:
+                    self._copy_process_quota = min(
+                        self._copy_process_quota + MAX_TLS_PROCESS_COUNT,
+                        self._count_receiving_guests() * MAX_TLS_PROCESS_COUNT,
+                    )
                 await self._send_fallback_address(stream, guest)
                 await self._method.receive_guest(stream, guest)
                 self._kill_copy_processes(guest)

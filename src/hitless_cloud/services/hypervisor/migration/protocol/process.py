@@ -14,6 +14,7 @@ from hitless.placement.convergence import (
     predict_precopy,
 )
 from hitless.protocol.guest import INCOMING_VARIABLE
+from hitless_cloud.linux.sparse_files import get_resident_size
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration.memory.activity import Activity
@@ -23,7 +24,7 @@ from hitless_cloud.services.hypervisor.migration.memory.monitor import (
 )
 from hitless_cloud.services.hypervisor.migration.memory.pages import receive_rounds
 from hitless_cloud.services.hypervisor.migration.memory.precopy import Precopy
-from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB, get_resident_size
+from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
 from hitless_cloud.services.hypervisor.migration.memory.sizing import (
     CopyPlan,
     discount_deltas,
