@@ -20,3 +20,13 @@ class Journal(Protocol):
 
         Raises StaleEpochError once a newer leader exists.
         """
+
+
+class SnapshotStore(Protocol):
+    """Keeps the latest snapshot. Each method raises ConnectionError."""
+
+    async def load_snapshot(self, snapshot_format: str) -> bytes | None:
+        """Return None unless it has `snapshot_format`, and the journal still has its last entry."""
+
+    async def save_snapshot(self, snapshot_format: str, sequence: int, content: bytes) -> None:
+        """The entry `sequence` is committed. A superseded leader saves nothing."""

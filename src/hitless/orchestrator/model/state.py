@@ -21,7 +21,7 @@ class JournalError(Exception):
 
 @dataclasses.dataclass
 class Maintenance:
-    start: records.MaintenanceStarted
+    start: records.MaintenanceStarted | records.JobStarted
     operation_id: int
     started_at: float
     baseline: bytes

@@ -21,7 +21,7 @@ from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.orchestrator.model.hooks import Hooks
-from hitless.orchestrator.model.journal import Journal
+from hitless.orchestrator.model.journal import Journal, SnapshotStore
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.reboot_state import carry_platforms, carry_reboots
@@ -79,11 +79,12 @@ class Orchestrator:
         create_drain_planner: DrainPlannerFactory,
         hooks: Hooks | None = None,
         signals: Signals | None = None,
+        snapshots: SnapshotStore | None = None,
         bundle_store: BundleStore | None = None,
         server_checks: ServerChecks | None = None,
         create_self_environment: Callable[[Environment], Environment] | None = None,
     ) -> None:
-        self._recorder = Recorder(journal, clock)
+        self._recorder = Recorder(journal, clock, snapshots)
         self._bundles = BundleCatalog(bundles, bundle_store, self._recorder)
         self.recovery = Recovery(self._recorder, driver, nodes, self._bundles)
         self.environment = Environment(
@@ -119,6 +120,7 @@ class Orchestrator:
             await self._recorder.retry_call(self._bundles.load)
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._recorder.run())
+                tasks.create_task(self._recorder.save_snapshots())
                 tasks.create_task(self.recovery.run(self.environment))
                 await self.recovery.wait_for_first_attempt()
                 self._is_ready.set()

@@ -9,9 +9,14 @@ from typing import NoReturn, TypeVar
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION, downgrade_record
-from hitless.orchestrator.model.journal import Journal
+from hitless.orchestrator.model.journal import Journal, SnapshotStore
 from hitless.orchestrator.model.replay import apply_entry
-from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.model.snapshots import (
+    compute_snapshot_format,
+    encode_snapshot,
+    load_snapshot,
+)
+from hitless.orchestrator.model.state import JournalError, JournalState
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless.rpc.warning_throttle import WarningThrottle
 
@@ -19,6 +24,8 @@ T = TypeVar("T")
 # A record that nobody waits for shares the commit of the next intent, or is committed after this.
 _MAX_COMMIT_DELAY_S = 0.01
 _RETRY_INTERVAL_S = 0.1
+SNAPSHOT_ENTRY_COUNT = 10_000  # Between two snapshots.
+_SNAPSHOT_POLL_INTERVAL_S = 1.0
 _MAX_WAIT_S = 3600.0
 # Records that cannot change what may start next.
 _DETAIL_RECORDS = (
@@ -35,13 +42,17 @@ _warnings = WarningThrottle(logging.getLogger(__name__))
 
 
 class Recorder:
-    def __init__(self, journal: Journal, clock: Clock) -> None:
+    def __init__(
+        self, journal: Journal, clock: Clock, snapshots: SnapshotStore | None = None
+    ) -> None:
         self.state = JournalState()
         self.committed_sequence = 0
         self.revision = 0
         self.outage_cause = ""  # Of the call that `retry_call` is repeating.
         self._journal = journal
         self._clock = clock
+        self._snapshots = snapshots
+        self._snapshot_sequence = 0
         self._queue: list[records.Entry] = []
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._has_entries = asyncio.Event()
@@ -57,10 +68,34 @@ class Recorder:
 
     async def load(self) -> None:
         """Apply the entries that the state lacks. Can be repeated until the first `submit`."""
+        if self._snapshots and not self.state.sequence:
+            await self._load_snapshot(self._snapshots)
         entries = await self.retry_call(lambda: self._journal.read(self.state.sequence))
         for entry in entries:
             apply_entry(self.state, entry)
         self.committed_sequence = self.state.sequence
+
+    async def _load_snapshot(self, snapshots: SnapshotStore) -> None:
+        content = await self.retry_call(lambda: snapshots.load_snapshot(compute_snapshot_format()))
+        try:
+            if content is not None:
+                load_snapshot(self.state, content)
+        except JournalError as error:
+            _warnings.log_warning(f"replaying the whole journal, because {error}")
+        self._snapshot_sequence = self.state.sequence
+
+    async def save_snapshots(self) -> None:
+        """Run until cancelled, beside `run`. No commit waits for a snapshot."""
+        while self._snapshots:
+            if (sequence := self.state.sequence) - self._snapshot_sequence >= SNAPSHOT_ENTRY_COUNT:
+                content = encode_snapshot(self.state)
+                with contextlib.suppress(ConnectionError):
+                    await self.commit(sequence)
+                    await self._snapshots.save_snapshot(
+                        compute_snapshot_format(), sequence, content
+                    )
+                    self._snapshot_sequence = sequence
+            await asyncio.sleep(_SNAPSHOT_POLL_INTERVAL_S)
 
     async def retry_call(self, function: Callable[[], Awaitable[T]]) -> T:
         """Repeat a call without which the leader cannot go on, and report why it fails."""

@@ -73,6 +73,7 @@ class Term:
         self.orchestrator = Orchestrator(
             clock=SystemClock(),
             journal=journal,
+            snapshots=journal,
             driver=self.driver,
             nodes=self.nodes,
             bundles=leadership.bundles,

@@ -35,6 +35,14 @@ CREATE TABLE IF NOT EXISTS journal (
     format_version integer NOT NULL,
     entry text NOT NULL
 );
+-- A cache. It is valid only while the journal has `entry` at `sequence`, which a restore can end.
+CREATE TABLE IF NOT EXISTS journal_snapshot (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    format text NOT NULL,
+    sequence bigint NOT NULL,
+    entry text NOT NULL,
+    content bytea NOT NULL
+);
 CREATE TABLE IF NOT EXISTS server_urls (name text PRIMARY KEY, url text NOT NULL);
 CREATE TABLE IF NOT EXISTS webhook_cursors (name text PRIMARY KEY, sequence bigint NOT NULL);
 CREATE TABLE IF NOT EXISTS uploaded_bundles (
@@ -102,6 +110,14 @@ inserted AS (
 )
 SELECT {BARRIER_CALL} FROM lease
 """
+_SAVE_SNAPSHOT_SQL = """
+INSERT INTO journal_snapshot (format, sequence, entry, content)
+SELECT $2, sequence, entry, $4 FROM journal, leader_lease WHERE sequence = $3 AND epoch = $1
+ON CONFLICT (singleton) DO UPDATE
+SET (format, sequence, entry, content) = ($2, $3, excluded.entry, $4)"""
+_LOAD_SNAPSHOT_SQL = """
+SELECT sequence, entry, content FROM journal_snapshot JOIN journal USING (sequence, entry)
+WHERE format = $1"""
 
 
 class Lease(NamedTuple):
@@ -180,6 +196,19 @@ class JournalStore:
                 f"epoch {epoch} no longer holds the lease, or a restore has removed its entries"
             )
 
+    async def load_snapshot(self, snapshot_format: str) -> tuple[Entry, bytes] | None:
+        """Return the snapshot's last entry and its content."""
+        for sequence, text, content in await self._database.fetch(
+            _LOAD_SNAPSHOT_SQL, snapshot_format
+        ):
+            return decode_entry(sequence, text), content
+        return None
+
+    async def save_snapshot(
+        self, epoch: int, snapshot_format: str, sequence: int, content: bytes
+    ) -> None:
+        await self._database.execute(_SAVE_SNAPSHOT_SQL, epoch, snapshot_format, sequence, content)
+
     async def is_restore_pending(self) -> bool:
         """Whether the database is restored, and no leader has journaled that yet."""
         return bool(await self._database.fetch_value(_IS_RESTORED_SQL))
@@ -242,6 +271,15 @@ class PostgresJournal:
 
     async def append(self, entries: Sequence[Entry]) -> None:
         await self._store.append(self.epoch, entries)
+
+    async def load_snapshot(self, snapshot_format: str) -> bytes | None:
+        if (snapshot := await self._store.load_snapshot(snapshot_format)) is None:
+            return None
+        self._last_entry, content = snapshot
+        return content
+
+    async def save_snapshot(self, snapshot_format: str, sequence: int, content: bytes) -> None:
+        await self._store.save_snapshot(self.epoch, snapshot_format, sequence, content)
 
     async def confirm_epoch(self) -> int:
         """Reads pass the quorum barrier, so this proves leadership at some time during the call."""
