@@ -317,7 +317,20 @@ def simulate_lab(scenario_path: Path, report_path: Path | None, seed: int | None
     from hitless_lab.simulator.run import simulate_scenario
 
     _check_report_path(report_path)
-    _finish_run(simulate_scenario(_read_scenario(scenario_path, seed)), report_path)
+    scenario = _read_scenario(scenario_path, seed)
+    bar: Any = click.progressbar(
+        length=scenario.fleet.host_count,
+        label="Hosts",
+        show_pos=True,
+        item_show_func=lambda time_s: time_s and f"at {time_s / 3600:.2f} simulated hours",
+        file=sys.stderr,
+        hidden=not sys.stderr.isatty(),
+    )
+    with bar:
+        report = simulate_scenario(
+            scenario, report_progress=lambda time_s, count: bar.update(count - bar.pos, time_s)
+        )
+    _finish_run(report, report_path)
 
 
 @lab.command("time-table")

@@ -5,6 +5,7 @@ A command is an argument vector and never passes through a shell. `{bundle}` (th
 """
 
 import fnmatch
+import functools
 import graphlib
 from typing import Annotated, Literal
 
@@ -210,8 +211,10 @@ class Manifest(Strict, frozen=True):
         return graph
 
     def requires_reboot(self, node: str) -> bool:
-        patterns = self.reboot.nodes if self.reboot else ()
-        return any(fnmatch.fnmatchcase(node, pattern) for pattern in patterns)
+        if self.reboot is None:
+            return False
+        names, globs = _split_patterns(self.reboot.nodes)
+        return node in names or any(fnmatch.fnmatchcase(node, pattern) for pattern in globs)
 
     def _list_steps(self) -> list[str]:
         return [
@@ -289,3 +292,10 @@ def _check_graph(kind: str, entries: list[tuple[str, tuple[str, ...]]]) -> None:
         graphlib.TopologicalSorter(graph).prepare()
     except graphlib.CycleError as error:
         raise ValueError(f"{kind} dependencies form a cycle: {error.args[1]}") from None
+
+
+@functools.lru_cache(maxsize=16)
+def _split_patterns(patterns: tuple[str, ...]) -> tuple[frozenset[str], list[str]]:
+    """Return the plain names and the globs, since a manifest may list thousands of names."""
+    globs = [pattern for pattern in patterns if not set("*?[").isdisjoint(pattern)]
+    return frozenset(patterns).difference(globs), globs

@@ -44,7 +44,7 @@ class Migrator:
         self.failure_rules: list[tuple[frozenset[str] | None, float]] = []
         self.pauses_ms: list[float] = []
         self.migrated_mib = 0
-        self.change_count = 0
+        self.finished_ids: list[str] = []  # In order.
         self.changed = Signal()
 
     def follow_progress(self, report: Callable[[Move, float], None], step_count: int) -> None:
@@ -52,10 +52,18 @@ class Migrator:
         self._report_progress, self._progress_step_count = report, step_count
 
     def list_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
-        finished_ids = sorted(self.finished.keys() & migration_ids)
-        for key, flow in self._flows.items():
-            self.unfinished[key] = replace(self.unfinished[key], copied_mib=flow.sent_mib)
-        return [*self.unfinished.values(), *(self.finished[key] for key in finished_ids)]
+        finished = self.get_migrations([key for key in migration_ids if key in self.finished])
+        return [*map(self._add_progress, self.unfinished.values()), *finished]
+
+    def get_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
+        found = (
+            self.unfinished.get(key) or self.finished.get(key) for key in sorted(migration_ids)
+        )
+        return [self._add_progress(migration) for migration in found if migration]
+
+    def _add_progress(self, migration: Migration) -> Migration:
+        flow = migration.state == "running" and self._flows.get(migration.move.migration_id)
+        return replace(migration, copied_mib=flow.sent_mib) if flow else migration
 
     def reserve(self, moves: Sequence[Move]) -> None:
         for move in moves:
@@ -176,5 +184,5 @@ class Migrator:
             reason=reason or "",
             copied_mib=flow.sent_mib if (flow := self._flows.pop(move.migration_id, None)) else 0,
         )
-        self.change_count += 1
+        self.finished_ids.append(move.migration_id)
         self.changed.notify()

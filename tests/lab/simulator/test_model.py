@@ -8,6 +8,7 @@ import tomllib
 import pytest
 from msgspec.structs import replace
 
+from hitless.orchestrator.planning.drain.bandwidth import Bandwidth
 from hitless.orchestrator.planning.drain.planner import Planner
 from hitless.placement import rules
 from hitless_lab.layout import PlannedHost, expand_scenario
@@ -115,7 +116,7 @@ def ignore_cordons(monkeypatch):
 
 
 def ignore_bandwidth(monkeypatch):
-    monkeypatch.setattr("hitless.orchestrator.planning.drain.migrations._add_rate", lambda *_: None)
+    monkeypatch.setattr(Bandwidth, "add_rate", lambda *_: None)
 
 
 def skip_drains(monkeypatch):

@@ -1,12 +1,10 @@
 """The links that a migration crosses, and the bandwidth that it is admitted with."""
 
-from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
 from hitless.placement.model import Host
 
 DEFAULT_LINK_MIB_PER_S = 1192.0  # 10 GbE, for a driver that reports no rate.
-_TOLERANCE = 1e-6
 
 
 class Link(NamedTuple):
@@ -42,10 +40,3 @@ def find_path(source: Host, destination: Host) -> Path:
 
 def get_path_rate(path: Path) -> float:
     return min(link.mib_per_s for link in path)
-
-
-def admit_rate(path: Path, demand_mib_per_s: float, admitted: Mapping[Link, float]) -> bool:
-    """Return whether every link of `path` has `demand_mib_per_s` beyond what is `admitted`."""
-    return all(
-        admitted.get(link, 0) + demand_mib_per_s <= link.mib_per_s + _TOLERANCE for link in path
-    )

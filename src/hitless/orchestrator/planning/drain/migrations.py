@@ -1,9 +1,14 @@
-"""Follows the cloud's unfinished migrations, and admits reserved ones against link bandwidth."""
+"""Follows the cloud's unfinished migrations, and admits reserved ones against link bandwidth.
+
+A migration's end costs work only for its drain, and for those that wait for one of its links.
+"""
 
 import asyncio
 import collections
+import contextlib
 import dataclasses
-from collections.abc import Iterable, Sequence
+import itertools
+from collections.abc import Collection, Iterable, Iterator
 from typing import Literal
 
 from msgspec.structs import replace
@@ -11,6 +16,7 @@ from msgspec.structs import replace
 from hitless.orchestrator.driver import Blocker, Migration, Move
 from hitless.orchestrator.model.drain_protocol import DrainContext
 from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
+from hitless.orchestrator.planning.drain.bandwidth import Bandwidth
 from hitless.orchestrator.planning.drain.fleet import Fleet
 from hitless.orchestrator.planning.drain.guests import (
     BusyGuests,
@@ -20,7 +26,6 @@ from hitless.orchestrator.planning.drain.guests import (
 from hitless.orchestrator.planning.drain.links import (
     Link,
     Path,
-    admit_rate,
     find_path,
     get_path_rate,
 )
@@ -36,6 +41,7 @@ _CANCELLATION_TIMEOUT_S = 20.0
 # Of its rate, a migration keeps this for forwarded packets from its switchover to its completion.
 # That also bounds how many guests depend on forwarding while a network node is silent.
 _FORWARDING_RATE_RATIO = 0.25
+TransferState = Literal["reserved", "admitted", "running", "cancelling"]
 
 
 @dataclasses.dataclass
@@ -44,8 +50,9 @@ class Transfer:
     guest: Guest
     path: Path
     drained_host: str  # The source; for an eviction, the host that needs the space.
-    state: Literal["reserved", "admitted", "running", "cancelling"] = "reserved"
+    state: TransferState = "reserved"
     link_mib_per_s: float = 0
+    counted_mib_per_s: float = 0  # What `Bandwidth` has of it.
     throttle_ratio: float = 0
     copied_mib: float = 0
     has_switched: bool = False
@@ -60,6 +67,8 @@ class Transfer:
 class Drain:
     """A host whose reserved migrations are being started."""
 
+    host: str
+    priority: int  # The oldest drain has the lowest, and is admitted first.
     changed: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     completed_count: int = 0
     has_aborted: bool = False  # A guest lost its reservation since this was last cleared.
@@ -73,19 +82,30 @@ class Migrations:
         self._busy_guests = busy_guests
         self._poll_lock = asyncio.Lock()
         self._by_host: dict[str, dict[str, Transfer]] = {}
+        self._bandwidth = Bandwidth()
+        self._drains: dict[str, Drain] = {}
+        self._drains_by_priority: dict[int, Drain] = {}
+        self._priorities = itertools.count()
+        self._has_listed_all = False
         self.transfers: dict[str, Transfer] = {}
-        self.drains: dict[str, Drain] = {}  # The oldest first, which is the admission priority.
+        self.started: dict[str, Transfer] = {}  # Those that are no longer only reserved.
+        self.cancelling: dict[str, Transfer] = {}
+        self.guest_counts: collections.Counter[str] = collections.Counter()  # Of all transfers.
+        self.backlog_mib: collections.Counter[Link] = collections.Counter()  # Of all transfers.
         self.tracked = asyncio.Event()  # Set when a migration is added.
 
     def list_transfers(self, drained_host: str) -> list[Transfer]:
         return list(self._by_host.get(drained_host, {}).values())
 
-    def compute_backlog_mib(self) -> collections.Counter[Link]:
-        backlog_mib: collections.Counter[Link] = collections.Counter()
-        for transfer in self.transfers.values():
-            for link in transfer.path:
-                backlog_mib[link] += transfer.guest.memory_mib
-        return backlog_mib
+    @contextlib.contextmanager
+    def register_drain(self, host: str) -> Iterator[Drain]:
+        drain = Drain(host, next(self._priorities))
+        self._drains[host] = self._drains_by_priority[drain.priority] = drain
+        try:
+            yield drain
+        finally:
+            del self._drains[host], self._drains_by_priority[drain.priority]
+            self._bandwidth.hold_links(drain.priority, ())
 
     def track(self, move: Move, drained_host: str) -> Transfer:
         self._forget(move.migration_id)
@@ -96,17 +116,30 @@ class Migrations:
         transfer = Transfer(move, guest or Guest(move.guest_id, 0), path, drained_host)
         self.transfers[move.migration_id] = transfer
         self._by_host.setdefault(drained_host, {})[move.migration_id] = transfer
+        self.guest_counts[move.guest_id] += 1
+        for link in path:
+            self.backlog_mib[link] += transfer.guest.memory_mib
+        self._wake_drain(drained_host)
         self.tracked.set()
         return transfer
 
     async def refresh_host(self, name: str) -> None:
         self._fleet.update({name: await self._context.driver.get_host(name)})
 
-    async def poll(self) -> None:
-        """Adopt unknown migrations, retire finished ones, and admit what then fits."""
+    async def poll(self, migration_ids: Collection[str] | None = None) -> None:
+        """Retire finished migrations, and admit what then fits.
+
+        Without `migration_ids`, and the first time, it reads all and adopts the unknown ones.
+        """
+        driver = self._context.driver
         async with self._poll_lock:
-            known_ids = self.transfers.keys() | self._context.unfinished_migrations.keys()
-            migrations = await self._context.driver.list_migrations(known_ids)
+            if migration_ids is None or not self._has_listed_all:
+                known_ids = self.transfers.keys() | self._context.unfinished_migrations.keys()
+                migrations = await driver.list_migrations(known_ids)
+                self._has_listed_all = True
+            else:
+                known_ids = {key for key in migration_ids if key in self.transfers}
+                migrations = await driver.get_migrations(known_ids) if known_ids else []
             finished = []
             for migration in migrations:
                 known_ids.discard(migration.move.migration_id)
@@ -122,15 +155,16 @@ class Migrations:
             self.admit()
             await asyncio.gather(*map(self._record_outcome, finished))
 
-    def admit(self) -> None:
-        """Give free bandwidth to reserved migrations, and wake the drains that must start them."""
-        admitted: dict[Link, float] = collections.defaultdict(float)
-        for transfer in self.transfers.values():
-            if transfer.link_mib_per_s and not transfer.is_overdue():
-                ratio = _FORWARDING_RATE_RATIO if transfer.has_switched else 1
-                _add_rate(admitted, transfer.path, transfer.link_mib_per_s * ratio)
-        for name, drain in self.drains.items():
-            if self._admit_drain(self.list_transfers(name), admitted):
+    async def poll_started(self, drained_host: str = "") -> None:
+        """Also reads the reservations of `drained_host`."""
+        await self.poll([*self.started, *self._by_host.get(drained_host, ())])
+
+    def admit(self, drained_host: str = "") -> None:
+        """Give free bandwidth to `drained_host` and the drains that wait for it, oldest first."""
+        self._wake_drain(drained_host)
+        while woken := self._bandwidth.woken:
+            woken.remove(priority := min(woken))
+            if (drain := self._drains_by_priority.get(priority)) and self._admit_drain(drain):
                 drain.changed.set()
 
     async def start(self, transfer: Transfer) -> None:
@@ -156,33 +190,56 @@ class Migrations:
                 self._mark_cancelling(transfer)
 
     def list_overdue_transfers(self) -> list[Transfer]:
-        return [transfer for transfer in self.transfers.values() if transfer.is_overdue()]
+        return [transfer for transfer in self.cancelling.values() if transfer.is_overdue()]
 
-    def _admit_drain(self, transfers: Sequence[Transfer], admitted: dict[Link, float]) -> bool:
+    def _wake_drain(self, host: str) -> None:
+        if drain := self._drains.get(host):
+            self._bandwidth.woken.add(drain.priority)
+
+    def _admit_drain(self, drain: Drain) -> bool:
+        bandwidth, priority = self._bandwidth, drain.priority
+        transfers = self.list_transfers(drain.host)
         waiting = [item for item in transfers if item.state == "reserved" and item.path]
         is_idle, has_admitted = len(waiting) == len(transfers), False
-        waiting = [item for item in waiting if _has_spare_rate(item.path[0], admitted)]
         # A guest that was busy before goes first, because its quiet period may end.
         waiting.sort(
             key=lambda item: (item.move.guest_id not in self._busy_guests, -item.guest.memory_mib)
         )
-        starved: Transfer | None = None
+        full_sources: set[str] = set()
+        starved: tuple[Path, float] | None = None
         for transfer in waiting:
-            if not _has_spare_rate(transfer.path[0], admitted):
+            if (source := transfer.move.source) in full_sources:
                 continue
-            if not (rate := self.choose_rate(transfer)):
-                continue
-            if admit_rate(transfer.path, rate, admitted):
-                transfer.state, transfer.link_mib_per_s, has_admitted = "admitted", rate, True
-                _add_rate(admitted, transfer.path, rate)
-            else:
-                starved = starved or transfer
-        if starved and is_idle and not has_admitted:
-            # Keep younger drains off the busy links, or small shares could occupy them forever.
-            rate = self.choose_rate(starved)
-            busy_links = (link for link in starved.path if not admit_rate((link,), rate, admitted))
-            _add_rate(admitted, tuple(busy_links), rate)
+            if not bandwidth.has_spare_rate(transfer.path[0], priority):
+                full_sources.add(source)
+            elif rate := self.choose_rate(transfer):
+                if busy_links := bandwidth.find_busy_links(transfer.path, rate, priority):
+                    starved = starved or (busy_links, rate)
+                else:
+                    transfer.link_mib_per_s, has_admitted = rate, True
+                    self._set_state(transfer, "admitted")
+        bandwidth.hold_links(
+            priority, *(starved if starved and is_idle and not has_admitted else ((), 0))
+        )
         return has_admitted
+
+    def _set_state(self, transfer: Transfer, state: TransferState) -> None:
+        transfer.state, key = state, transfer.move.migration_id
+        if self.transfers.get(key) is transfer:  # It may have ended during a call to the driver.
+            self.started[key] = transfer
+            if state == "cancelling":
+                self.cancelling[key] = transfer
+            self._count_rate(transfer)
+
+    def _count_rate(self, transfer: Transfer, *, has_ended: bool = False) -> None:
+        mib_per_s = transfer.link_mib_per_s * (
+            _FORWARDING_RATE_RATIO if transfer.has_switched else 1
+        )
+        if has_ended or transfer.is_overdue():
+            mib_per_s = 0
+        if mib_per_s != transfer.counted_mib_per_s:
+            self._bandwidth.add_rate(transfer.path, mib_per_s - transfer.counted_mib_per_s)
+            transfer.counted_mib_per_s = mib_per_s
 
     def choose_rate(self, transfer: Transfer) -> float:
         """Return 0 for a guest that cannot be migrated now."""
@@ -204,11 +261,12 @@ class Migrations:
     def _mark_running(self, transfer: Transfer) -> None:
         copy_s = transfer.guest.memory_mib / (transfer.link_mib_per_s or float("inf"))
         timeout_s = _TIMEOUT_BASE_S + _TIMEOUT_FACTOR * copy_s
-        transfer.state, transfer.deadline = "running", asyncio.get_running_loop().time() + timeout_s
+        transfer.deadline = asyncio.get_running_loop().time() + timeout_s
+        self._set_state(transfer, "running")
 
     def _mark_cancelling(self, transfer: Transfer) -> None:
-        transfer.state = "cancelling"
         transfer.cancellation_deadline = asyncio.get_running_loop().time() + _CANCELLATION_TIMEOUT_S
+        self._set_state(transfer, "cancelling")
 
     def _observe_progress(self, migration: Migration) -> None:
         transfer = self.transfers[migration.move.migration_id]
@@ -220,6 +278,8 @@ class Migrations:
         elif transfer.state == "cancelling" and has_progressed:
             transfer.copied_mib = migration.copied_mib
             self._mark_cancelling(transfer)
+        else:
+            self._count_rate(transfer)
 
     async def _adopt(self, migration: Migration) -> None:
         move = migration.move
@@ -247,7 +307,7 @@ class Migrations:
         elif migration.reason == "not_migratable":
             detail = f"guest {guest_id} on {transfer.move.source}: {migration.detail}"
             self._busy_guests.add_refusal(Blocker("guest_not_migratable", guest_id, detail), now)
-        if drain := self.drains.get(transfer.drained_host):
+        if drain := self._drains.get(transfer.drained_host):
             drain.completed_count += migration.state == "completed"
             drain.has_aborted |= migration.state == "aborted"
             if migration.reason == "failed" or (migration.reason and now > transfer.deadline):
@@ -260,6 +320,15 @@ class Migrations:
             del siblings[migration_id]
             if not siblings:
                 del self._by_host[transfer.drained_host]
+            self.guest_counts[guest_id := transfer.move.guest_id] -= 1
+            if not self.guest_counts[guest_id]:
+                del self.guest_counts[guest_id]
+            self.started.pop(migration_id, None)
+            self.cancelling.pop(migration_id, None)
+            self._count_rate(transfer, has_ended=True)
+            self._wake_drain(transfer.drained_host)
+            for link in transfer.path:
+                self.backlog_mib[link] -= transfer.guest.memory_mib
         return transfer
 
     async def _record_outcome(self, migration: Migration) -> None:
@@ -274,12 +343,3 @@ class Migrations:
                     detail,
                 )
             )
-
-
-def _add_rate(admitted: dict[Link, float], path: Path, rate: float) -> None:
-    for link in path:
-        admitted[link] += rate
-
-
-def _has_spare_rate(link: Link, admitted: dict[Link, float]) -> bool:
-    return admitted[link] < link.mib_per_s * 0.999

@@ -2,8 +2,7 @@
 
 import asyncio
 import collections
-import contextlib
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Member, Move, ReservationRefusedError
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER
@@ -37,6 +36,7 @@ _MAX_RESERVE_ATTEMPT_COUNT = 5  # A create may take the memory between a plan an
 _MAX_UNEXPLAINED_REFUSAL_COUNT = 3
 _MAX_REBALANCE_ROUND_COUNT = 20
 _POLL_INTERVAL_S = 1.0
+_FULL_POLL_INTERVAL_S = 10.0  # Reservations outnumber running migrations, and seldom change.
 
 
 def create_planner(context: DrainContext) -> DrainPlanner:
@@ -79,7 +79,7 @@ class Planner:
     async def _is_trial_refused(self, host: str, scope: DrainScope) -> bool:
         """Reserve the first moves of a drain, and release them."""
         source = self._fleet.hosts[host]
-        guests, backlog_mib = list_guests(source, scope), self._migrations.compute_backlog_mib()
+        guests, backlog_mib = list_guests(source, scope), self._migrations.backlog_mib
         plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
         if plan.evictions or not plan.is_feasible:
             plan = search_drain(self._fleet, source, guests, scope, plan)
@@ -96,13 +96,13 @@ class Planner:
         self, candidates: Mapping[str, DrainScope], full_racks: Collection[str]
     ) -> str | None:
         is_idle = not self._context.has_active_maintenance
-        await self._synchronize()
+        await self._synchronize(None if is_idle else "")
         overdue = self._migrations.list_overdue_transfers()
         blocking = [item for item in overdue if candidates.keys() & _list_hosts(item)]
         if stuck_hosts := {name for item in blocking for name in _list_hosts(item)}:
             candidates = {name: candidates[name] for name in candidates if name not in stuck_hosts}
         self._selector.update(candidates)
-        backlog_mib = self._migrations.compute_backlog_mib()
+        backlog_mib = self._migrations.backlog_mib
         if host := self._selector.find_host(candidates, full_racks, backlog_mib):
             return host
         if not is_idle or len(self._migrations.transfers) > len(overdue):
@@ -146,7 +146,7 @@ class Planner:
         # Without `reserve`, the drain still starts only if all of it is possible.
         blockers = await self._reserve_host(host, scope)
         if not blockers:
-            with self._register_drain(host) as drain:
+            with self._migrations.register_drain(host) as drain:
                 blockers = await self._empty_host(host, scope, drain)
         if blockers and self._context.owner != UPGRADE_OWNER:
             raise BlockedError(*blockers)  # A manual drain has no other host to go on with.
@@ -156,16 +156,16 @@ class Planner:
         self._selector.mark_ended(host)
         await self._migrations.poll()
         await self._migrations.cancel(self._migrations.list_transfers(host))
-        with self._register_drain(host) as drain:
+        with self._migrations.register_drain(host) as drain:
             while not all(item.is_overdue() for item in self._migrations.list_transfers(host)):
                 await _wait_for_change(drain)
-        await self._migrations.poll()  # Returns once the outcomes are in the journal.
+        await self._migrations.poll_started()  # Returns once the outcomes are in the journal.
 
     async def rebalance(self) -> None:
         rounds = asyncio.create_task(self._run_rebalance_rounds())
         try:
             while not (await asyncio.wait([rounds], timeout=_POLL_INTERVAL_S))[0]:
-                await self._check_cancellations(self._migrations.transfers.values())
+                await self._check_cancellations(self._migrations.cancelling.values())
         finally:
             rounds.cancel()
             await asyncio.wait([rounds])
@@ -220,21 +220,34 @@ class Planner:
         return estimate_drain_s(self._fleet.hosts[host], scope)
 
     async def _follow_migrations(self) -> None:
-        migrations = self._migrations
+        migrations, loop = self._migrations, asyncio.get_running_loop()
+        full_poll_time = progress_time = loop.time()
         while True:
             migrations.tracked.clear()
             if not (migrations.transfers or self._context.unfinished_migrations):
                 await migrations.tracked.wait()
-            await self._context.driver.wait_for_change(_POLL_INTERVAL_S)
-            await migrations.poll()
-            now = asyncio.get_running_loop().time()
+            changed_ids = await self._context.driver.wait_for_change(_POLL_INTERVAL_S)
+            if changed_ids is not None and loop.time() < progress_time:
+                await migrations.poll(changed_ids)
+                continue
+            progress_time = loop.time() + _POLL_INTERVAL_S
+            if loop.time() >= full_poll_time or not migrations.started:
+                full_poll_time = loop.time() + _FULL_POLL_INTERVAL_S
+                await migrations.poll()
+            else:
+                await migrations.poll([*migrations.started, *(changed_ids or ())])
+            now = loop.time()
             await migrations.cancel(
-                [item for item in migrations.transfers.values() if now > item.deadline]
+                [item for item in migrations.started.values() if now > item.deadline]
             )
 
-    async def _synchronize(self) -> None:
+    async def _synchronize(self, drained_host: str | None = None) -> None:
+        """With `drained_host`, the reservations of other drains may be outdated."""
         # In this order, so that a migration that has finished is never missing from both views.
-        await self._migrations.poll()
+        if drained_host is None:
+            await self._migrations.poll()
+        else:
+            await self._migrations.poll_started(drained_host)
         context, fleet = self._context, self._fleet
         async with self._refresh_lock:
             self._unreachable_members = await context.driver.list_members(unreachable_only=True)
@@ -256,14 +269,6 @@ class Planner:
                 )
                 if not (has_drain and source and set(source.cordons) - {UNAVAILABLE_OWNER}):
                     await self._migrations.cancel([transfer])
-
-    @contextlib.contextmanager
-    def _register_drain(self, host: str) -> Iterator[Drain]:
-        drain = self._migrations.drains[host] = Drain()
-        try:
-            yield drain
-        finally:
-            del self._migrations.drains[host]
 
     def _is_cordoned(self, host: str) -> bool:
         return host in self._fleet.hosts and self._context.owner in self._fleet.hosts[host].cordons
@@ -287,7 +292,7 @@ class Planner:
                 is_waiting = host in self._early_starts.waiting_hosts
                 if not guests or is_waiting or any(item.move.source == host for item in transfers):
                     break
-            backlog_mib = self._migrations.compute_backlog_mib()
+            backlog_mib = self._migrations.backlog_mib
             plan = plan_drain(self._fleet, source, guests, backlog_mib, allow_evictions=True)
             may_start_early = scope == "all_guests" and not is_cordoned
             if (
@@ -386,11 +391,10 @@ class Planner:
                 return
 
     async def _run_evictions(self, host: str) -> Drain:
-        with self._register_drain(host) as drain:
-            self._migrations.admit()
+        with self._migrations.register_drain(host) as drain:
             while transfers := self._migrations.list_transfers(host):
-                others = self._migrations.transfers.values()
-                if all(item.state == "reserved" or item.is_overdue() for item in others):
+                self._migrations.admit(host)
+                if all(item.is_overdue() for item in self._migrations.started.values()):
                     await self._migrations.cancel(transfers)  # They have become busy.
                 await self._check_cancellations(transfers)
                 await self._start_admitted(host)
@@ -403,7 +407,7 @@ class Planner:
         progress_time, completed_count = loop.time(), 0
         while True:
             await self._check_cancellations(
-                item for item in migrations.transfers.values() if host in _list_hosts(item)
+                item for item in migrations.cancelling.values() if host in _list_hosts(item)
             )
             is_moving = any(item.state != "reserved" for item in migrations.list_transfers(host))
             if drain.has_aborted or not is_moving or host in self._early_starts.waiting_hosts:
@@ -419,14 +423,19 @@ class Planner:
                     return []
                 _check_failures(drain)
                 blockers = await self._reserve_remaining(source, scope, drain)
-                migrations.admit()
+                migrations.admit(host)
                 if drain.completed_count > completed_count or not blockers:
                     progress_time, completed_count = loop.time(), drain.completed_count
                 elif loop.time() - progress_time >= QUIET_WAIT_S:
                     self._stall_time = progress_time
                     return blockers
+                is_moving = False
             await self._start_admitted(host)
-            await _wait_for_change(drain)
+            # A running migration ends with an event, unless its cancellation hangs.
+            is_undisturbed = is_moving and not migrations.cancelling
+            await _wait_for_change(
+                drain, _FULL_POLL_INTERVAL_S if is_undisturbed else _POLL_INTERVAL_S
+            )
 
     async def _reserve_remaining(
         self, source: Host, scope: DrainScope, drain: Drain
@@ -434,7 +443,7 @@ class Planner:
         """Give each guest a reservation. Return what blocks the drain, if nothing can move."""
         now = asyncio.get_running_loop().time()
         transfers = self._migrations.list_transfers(source.name)
-        reserved_ids = {item.move.guest_id for item in self._migrations.transfers.values()}
+        reserved_ids = self._migrations.guest_counts
         guests = list_guests(source, scope)
         blockers = {
             guest.guest_id: blocker
@@ -449,7 +458,7 @@ class Planner:
         if all(guest.guest_id in reserved_ids for guest in guests):
             self._early_starts.waiting_hosts.discard(source.name)
         if missing:
-            await self._synchronize()
+            await self._synchronize(source.name)
             # Unless a host is returning, finishing the drain restores the reserve soonest.
             can_wait = self._can_wait(source)
             source = self._fleet.hosts.get(source.name, source)
@@ -457,7 +466,7 @@ class Planner:
                 self._fleet,
                 source,
                 missing,
-                self._migrations.compute_backlog_mib(),
+                self._migrations.backlog_mib,
                 avoided_hosts={failure.move.destination for failure in drain.failures},
                 keeps_reserve=can_wait,
             )
@@ -507,8 +516,8 @@ def _describe_members(members: Iterable[Member], detail: str) -> list[Blocker]:
     return [Blocker("member_unreachable", f"{m.node}/{m.component}", detail) for m in members]
 
 
-async def _wait_for_change(drain: Drain) -> None:
-    await wait_for_event(drain.changed, _POLL_INTERVAL_S)
+async def _wait_for_change(drain: Drain, timeout_s: float = _POLL_INTERVAL_S) -> None:
+    await wait_for_event(drain.changed, timeout_s)
     drain.changed.clear()
 
 
