@@ -146,8 +146,13 @@ class DriverAdapter:
     async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
         return []
 
-    async def wait_for_change(self, timeout_s: float) -> None:
+    async def get_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
+        migrations = await self.list_migrations(migration_ids)
+        return [item for item in migrations if item.move.migration_id in migration_ids]
+
+    async def wait_for_change(self, timeout_s: float) -> Collection[str] | None:
         await asyncio.sleep(timeout_s)
+        return None
 
     async def list_metrics(self) -> list[Metric]:
         return []

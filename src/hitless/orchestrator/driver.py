@@ -283,8 +283,11 @@ class MigrationCapability(Protocol):
     async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
         """Return every unfinished migration, and those in `migration_ids`."""
 
-    async def wait_for_change(self, timeout_s: float) -> None:
-        """Return when a host or a migration may have changed since the previous return."""
+    async def wait_for_change(self, timeout_s: float) -> Collection[str] | None:
+        """Return when a host or a migration may have changed since the previous return.
+
+        The result has the IDs of the migrations that have ended since, or is None if unknown.
+        """
 
 
 class EvidenceCapability(Protocol):
@@ -328,6 +331,9 @@ class Driver(
 
     async def restore_version(self, version: CloudVersion | None) -> None:
         """The state may be outdated. Replace its version, unless no node knows one."""
+
+    async def get_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
+        """Return only the known ones of `migration_ids`, which is cheaper than a whole list."""
 
     async def record_baseline(self, node: str) -> bytes:
         """Observe what works before maintenance. The result is opaque, and can be journaled."""

@@ -42,7 +42,7 @@ class SimulatedDriver:
         self._world = session.world
         self._ledger = session.world.ledger
         self._migrator = session.world.migrator
-        self._seen_change_count = -1
+        self._seen_finished_count = 0
 
     async def fence(self, epoch: int) -> None:
         def raise_epoch() -> None:
@@ -278,12 +278,17 @@ class SimulatedDriver:
     async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
         return await self._read(lambda: self._migrator.list_migrations(migration_ids))
 
-    async def wait_for_change(self, timeout_s: float) -> None:
-        if self._seen_change_count == self._migrator.change_count:
+    async def get_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
+        return await self._read(lambda: self._migrator.get_migrations(migration_ids))
+
+    async def wait_for_change(self, timeout_s: float) -> list[str]:
+        finished_ids = self._migrator.finished_ids
+        if self._seen_finished_count == len(finished_ids):
             await self._migrator.changed.wait(timeout_s)
         else:
             await asyncio.sleep(0)
-        self._seen_change_count = self._migrator.change_count
+        start, self._seen_finished_count = self._seen_finished_count, len(finished_ids)
+        return finished_ids[start:]
 
     async def remove_member(self, node: str, component: str) -> None:
         raise BlockedError(Blocker("step_failed", node, "the simulator removes no member"))

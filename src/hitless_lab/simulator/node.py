@@ -16,6 +16,7 @@ from hitless.protocol.node_api import (
 from hitless_lab.scenario import Upgrade
 from hitless_lab.simulator import timings
 from hitless_lab.simulator.checker import OrderChecker
+from hitless_lab.simulator.loop import get_time
 
 RUNNING = StepOutcome("running")
 SUCCEEDED = StepOutcome("succeeded")
@@ -33,6 +34,7 @@ class SimulatedNode:
     ) -> None:
         self.name, self.role, self.rack = name, role, ""
         self.reboot_duration_s = 0.0
+        self.boot_time = 0.0  # The expected end of the latest reboot.
         self.speed_ratio = 1.0  # Of its CPUs.
         self.can_boot = asyncio.Event()  # While it is clear, no reboot ends.
         self.can_boot.set()
@@ -204,7 +206,7 @@ class SimulatedNode:
         self._report_members(self)
         elapsed_s = 0.0
         while (remaining_s := self.reboot_duration_s - elapsed_s) > 0:  # A fault may extend it.
-            elapsed_s = self.reboot_duration_s
+            elapsed_s, self.boot_time = self.reboot_duration_s, get_time() + remaining_s
             await asyncio.sleep(remaining_s)
         await self.can_boot.wait()
         self.boot_count += 1

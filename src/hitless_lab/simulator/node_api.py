@@ -20,6 +20,7 @@ from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
 from hitless.protocol.usage import NODE_AGENT, PING_QUERY
 from hitless_lab.simulator import timings
 from hitless_lab.simulator.journal import SimulatedJournal
+from hitless_lab.simulator.loop import get_time
 from hitless_lab.simulator.node import SimulatedNode
 from hitless_lab.simulator.session import Session
 
@@ -125,8 +126,10 @@ class SimulatedNodeApi:
         return await session.write(label, deliver, timings.NODE_CALL_S, NodeUnreachableError)
 
     async def _wait_for_connection(self, name: str) -> SimulatedNode:
-        """An unresponsive node costs a timeout; one that is off refuses at once."""
+        """An unresponsive node costs a timeout. One whose boot is about to end refuses at once."""
         node = self._session.world.nodes[name]
+        if not node.is_powered and node.boot_time - get_time() > 2 * timings.REPLY_TIMEOUT_S:
+            await asyncio.sleep(timings.REPLY_TIMEOUT_S)
         for _ in range(int(timings.REPLY_TIMEOUT_S * 2)):
             if node.is_reachable or not node.is_powered:
                 break

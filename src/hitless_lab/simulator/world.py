@@ -70,8 +70,8 @@ class World:
 
         Without a defect all samples are equal, and a sample a second was half of a run's cost.
         """
-        is_quiet = not self._soaks and self.migrator.unfinished
-        if is_quiet and not any(node.loss_ratios for node in self.nodes.values()):
+        is_draining = self.migrator.unfinished or any(not n.is_powered for n in self.nodes.values())
+        if is_draining and not (self._soaks or any(n.loss_ratios for n in self.nodes.values())):
             await self._soak_started.wait(timings.QUIET_EVIDENCE_INTERVAL_S)
 
     def _follow_soaks(self, event: Event) -> None:

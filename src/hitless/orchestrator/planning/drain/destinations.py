@@ -60,16 +60,16 @@ def plan_drain(
 
     `backlog_mib` is what other drains have yet to send on each link. A destination is passed over
     if sharing a link with them would make this drain longer than its own link does.
-    `avoided_hosts` are used only for a guest that fits nowhere else. With `keeps_reserve`, a guest
-    that would take from the reserve for creates stays unplaced.
+    `avoided_hosts` and slow hosts are used only for a guest that fits nowhere else. With
+    `keeps_reserve`, a guest that would take from the reserve for creates stays unplaced.
     """
     copy_s = sum(guest.memory_mib for guest in guests) / get_drain_rate(source)
     draft = _Draft(fleet, source, backlog_mib, copy_s)
     plan = DrainPlan()
     for guest in sorted(guests, key=lambda item: (-item.memory_mib, not item.group_id)):
         destination = draft.find_destination(guest, source, avoided_hosts)
-        if destination is None and avoided_hosts:
-            destination = draft.find_destination(guest, source, ())
+        if destination is None and (avoided_hosts or draft.has_skipped_slow_host):
+            destination = draft.find_destination(guest, source, (), allows_slow_hosts=True)
         if destination is None and allow_evictions:
             destination = draft.evict_for(guest, plan.evictions)
         if destination is None or (keeps_reserve and draft.needs_reserve(guest, destination)):
@@ -132,19 +132,28 @@ class _Draft:
         self._claimed_mib: collections.Counter[str] = collections.Counter()
         self._planned_mib: collections.Counter[Link] = collections.Counter()
         self._occupied_domains: list[tuple[str, str]] = []  # (group ID, domain).
+        self.has_skipped_slow_host = False
 
     def find_destination(
-        self, guest: Guest, source: Host, excluded_hosts: Collection[str]
+        self,
+        guest: Guest,
+        source: Host,
+        excluded_hosts: Collection[str],
+        *,
+        allows_slow_hosts: bool = False,
     ) -> Host | None:
         domains = self._find_occupied_domains(guest)
         ratio = self._fleet.get_headroom_ratio(source.pool, source.memory_mib)
-        for preferred, headroom_ratio in ((True, ratio), (True, 0), (False, 0)):
+        for preferred, headroom_ratio in dict.fromkeys(((True, ratio), (True, 0), (False, 0))):
             options = []
             for host in self._fleet.iterate_best_fits(guest, preferred):
                 if host is source or host is self._source or host.name in excluded_hosts:
                     continue
                 free_mib = self._get_free_mib(host) - int(headroom_ratio * host.memory_mib)
                 if find_refusal(guest, host, free_mib, domains):
+                    continue
+                if not allows_slow_hosts and self._fleet.speeds.is_slow(host):
+                    self.has_skipped_slow_host = True
                     continue
                 if not self._can_reach(guest, source, host):
                     continue
@@ -235,7 +244,9 @@ class _Draft:
         while remaining and (missing_mib := needed_mib - self._get_free_mib(host)) > 0:
             guest = min(remaining, key=lambda item: abs(item.memory_mib - missing_mib))
             remaining.remove(guest)
-            if destination := self.find_destination(guest, host, excluded_hosts):
+            if destination := self.find_destination(
+                guest, host, excluded_hosts, allows_slow_hosts=True
+            ):
                 moves.append(self.claim(guest, host, destination))
                 self._claimed_mib[host.name] -= guest.memory_mib
         return moves

@@ -9,6 +9,7 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import replace
 
 from hitless.orchestrator.planning.drain.refusals import Refusals
+from hitless.orchestrator.planning.drain.speeds import Speeds
 from hitless.placement.model import Guest, Host
 from hitless.placement.rules import find_occupied_domains, get_failure_domain, get_free_mib
 
@@ -40,6 +41,7 @@ class Fleet:
         self.revisions: dict[str, int] = {}
         self.pools: dict[str, Pool] = {}
         self.refusals = Refusals()
+        self.speeds = Speeds()
         self._unavailable_names: frozenset[str] = frozenset()
         self._hosts_by_group: dict[str, set[str]] = collections.defaultdict(set)
         self._changed_hosts: dict[str, None] = {}  # An ordered set, for reproducible plans.

@@ -19,6 +19,7 @@ from hitless.orchestrator.model.records import MigrationFinished, MigrationStart
 from hitless.orchestrator.planning.drain.bandwidth import Bandwidth
 from hitless.orchestrator.planning.drain.fleet import Fleet
 from hitless.orchestrator.planning.drain.guests import (
+    MIGRATION_OVERHEAD_S,
     BusyGuests,
     compute_demand,
     describe_busy_guest,
@@ -30,7 +31,8 @@ from hitless.orchestrator.planning.drain.links import (
     get_path_rate,
 )
 from hitless.orchestrator.planning.drain.refusals import MAX_CAUSE_LENGTH
-from hitless.placement.model import Guest
+from hitless.orchestrator.planning.drain.speeds import MIN_DELAY_S, SLOW_FACTOR
+from hitless.placement.model import Guest, Host
 
 # A migration is cancelled after this multiple of its expected duration, plus the constant, without
 # reported progress.
@@ -41,6 +43,7 @@ _CANCELLATION_TIMEOUT_S = 20.0
 # Of its rate, a migration keeps this for forwarded packets from its switchover to its completion.
 # That also bounds how many guests depend on forwarding while a network node is silent.
 _FORWARDING_RATE_RATIO = 0.25
+_MAX_IMMEDIATE_RETRY_COUNT = 2
 TransferState = Literal["reserved", "admitted", "running", "cancelling"]
 
 
@@ -54,6 +57,9 @@ class Transfer:
     link_mib_per_s: float = 0
     counted_mib_per_s: float = 0  # What `Bandwidth` has of it.
     throttle_ratio: float = 0
+    started_time: float | None = None  # Unknown for an adopted migration.
+    slow_factor: float = 1  # As in `Speeds.compute_factor`.
+    cancellation_cause: str = ""
     copied_mib: float = 0
     has_switched: bool = False
     deadline: float = float("inf")
@@ -71,6 +77,7 @@ class Drain:
     priority: int  # The oldest drain has the lowest, and is admitted first.
     changed: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
     completed_count: int = 0
+    redirected_ids: set[str] = dataclasses.field(default_factory=set)  # Guests, once each.
     has_aborted: bool = False  # A guest lost its reservation since this was last cleared.
     failures: list[Migration] = dataclasses.field(default_factory=list)
 
@@ -87,6 +94,7 @@ class Migrations:
         self._drains_by_priority: dict[int, Drain] = {}
         self._priorities = itertools.count()
         self._has_listed_all = False
+        self._slow_abort_counts: collections.Counter[str] = collections.Counter()  # By guest.
         self.transfers: dict[str, Transfer] = {}
         self.started: dict[str, Transfer] = {}  # Those that are no longer only reserved.
         self.cancelling: dict[str, Transfer] = {}
@@ -144,10 +152,12 @@ class Migrations:
             for migration in migrations:
                 known_ids.discard(migration.move.migration_id)
                 if migration.state in ("completed", "aborted"):
-                    finished.append(replace(migration, detail=migration.detail[:MAX_CAUSE_LENGTH]))
+                    self._measure_speed(migration)
+                    finished.append(self._add_cause(migration))
                 elif migration.move.migration_id not in self.transfers:
                     await self._adopt(migration)
                 else:
+                    self._measure_speed(migration)
                     self._observe_progress(migration)
             finished += [self._describe_missing(migration_id) for migration_id in sorted(known_ids)]
             for migration in finished:
@@ -181,11 +191,13 @@ class Migrations:
         await context.driver.start_migration(
             move.migration_id, transfer.link_mib_per_s, transfer.throttle_ratio
         )
+        transfer.started_time = asyncio.get_running_loop().time()
         self._mark_running(transfer)
 
-    async def cancel(self, transfers: Iterable[Transfer]) -> None:
+    async def cancel(self, transfers: Iterable[Transfer], cause: str = "") -> None:
         for transfer in transfers:
             if transfer.state != "cancelling":
+                transfer.cancellation_cause = cause
                 await self._context.driver.cancel_migration(transfer.move.migration_id)
                 self._mark_cancelling(transfer)
 
@@ -281,6 +293,39 @@ class Migrations:
         else:
             self._count_rate(transfer)
 
+    def _measure_speed(self, migration: Migration) -> None:
+        """Compare a running or just finished migration with one at its admitted rate."""
+        move, now = migration.move, asyncio.get_running_loop().time()
+        transfer = self.started.get(move.migration_id)
+        if not transfer or transfer.state != "running" or transfer.started_time is None:
+            return
+        if migration.is_waiting:
+            transfer.started_time = now
+        elapsed_s, is_completed = now - transfer.started_time, migration.state == "completed"
+        source, destination = map(self._fleet.hosts.get, (move.source, move.destination))
+        # Without progress, the driver may not report any, or the migration failed in its set-up.
+        has_sample = is_completed or elapsed_s >= MIN_DELAY_S
+        if not (source and destination and migration.copied_mib and has_sample):
+            return
+        speeds, path_mib_per_s = self._fleet.speeds, get_path_rate(transfer.path)
+        overhead_s = MIGRATION_OVERHEAD_S + source.migration_overhead_s
+        expected_s = overhead_s + migration.copied_mib / transfer.link_mib_per_s
+        transfer.slow_factor = speeds.compute_factor(path_mib_per_s, expected_s, elapsed_s)
+        if is_completed:
+            speeds.add_completion(path_mib_per_s, expected_s, elapsed_s)
+        if transfer.slow_factor >= SLOW_FACTOR:
+            speeds.add_sample(source, destination, transfer.slow_factor, now)
+            if drain := self._drains.get(transfer.drained_host):
+                drain.changed.set()
+        elif is_completed:
+            speeds.add_sample(source, destination, transfer.slow_factor, now)
+
+    def _add_cause(self, migration: Migration) -> Migration:
+        transfer, detail = self.transfers.get(migration.move.migration_id), migration.detail
+        if transfer and migration.state == "aborted":
+            detail = "; ".join(filter(None, (transfer.cancellation_cause, detail)))
+        return replace(migration, detail=detail[:MAX_CAUSE_LENGTH])
+
     async def _adopt(self, migration: Migration) -> None:
         move = migration.move
         for name in (move.source, move.destination):
@@ -303,7 +348,7 @@ class Migrations:
         now, source = asyncio.get_running_loop().time(), self._fleet.hosts.get(transfer.move.source)
         guest_id = transfer.move.guest_id
         if source and migration.reason == "not_converging":
-            self._busy_guests.add_refusal(describe_busy_guest(transfer.guest, source), now)
+            self._delay_busy_guest(transfer, source, now)
         elif migration.reason == "not_migratable":
             detail = f"guest {guest_id} on {transfer.move.source}: {migration.detail}"
             self._busy_guests.add_refusal(Blocker("guest_not_migratable", guest_id, detail), now)
@@ -313,6 +358,18 @@ class Migrations:
             if migration.reason == "failed" or (migration.reason and now > transfer.deadline):
                 drain.failures.append(migration)
             drain.changed.set()
+
+    def _delay_busy_guest(self, transfer: Transfer, source: Host, now: float) -> None:
+        """After a slow copy, the guest's first retries go to other destinations without a delay."""
+        blocker, move = describe_busy_guest(transfer.guest, source), transfer.move
+        if transfer.slow_factor >= SLOW_FACTOR:
+            self._slow_abort_counts[move.guest_id] += 1
+            if self._slow_abort_counts[move.guest_id] <= _MAX_IMMEDIATE_RETRY_COUNT:
+                return
+            slowness = f"{transfer.slow_factor:.0f} times slower than expected"
+            detail = f"{blocker.detail}, but the copy to {move.destination} was {slowness}"
+            blocker = replace(blocker, detail=detail)
+        self._busy_guests.add_refusal(blocker, now)
 
     def _forget(self, migration_id: str) -> Transfer | None:
         if transfer := self.transfers.pop(migration_id, None):

@@ -21,6 +21,7 @@ class HostQueue:
     def __init__(self) -> None:
         self._entries: dict[str, list[tuple[float, str]]] = collections.defaultdict(list)
         self._keys: dict[str, tuple[str, float]] = {}
+        self.total_drain_s = 0.0
 
     def __len__(self) -> int:
         return len(self._keys)
@@ -34,10 +35,12 @@ class HostQueue:
     def put(self, name: str, pool: str, drain_s: float) -> None:
         self.discard(name)
         self._keys[name] = pool, drain_s
+        self.total_drain_s += drain_s
         bisect.insort(self._entries[pool], (drain_s, name))
 
     def discard(self, name: str) -> None:
         if key := self._keys.pop(name, None):
+            self.total_drain_s -= key[1]
             entries = self._entries[key[0]]
             del entries[bisect.bisect_left(entries, (key[1], name))]
 

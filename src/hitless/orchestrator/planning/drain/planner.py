@@ -22,11 +22,13 @@ from hitless.orchestrator.planning.drain.guests import (
     estimate_drain_s,
     list_guests,
 )
+from hitless.orchestrator.planning.drain.links import get_path_rate
 from hitless.orchestrator.planning.drain.migrations import Drain, Migrations, Transfer
 from hitless.orchestrator.planning.drain.rebalance import plan_rebalance
 from hitless.orchestrator.planning.drain.refusals import Refusals
 from hitless.orchestrator.planning.drain.search import search_drain
 from hitless.orchestrator.planning.drain.selection import HostSelector
+from hitless.orchestrator.planning.drain.speeds import Speeds
 from hitless.placement.model import Host
 from hitless.rpc.tasks import run_concurrently, wait_for_event
 
@@ -236,7 +238,7 @@ class Planner:
                 await migrations.poll()
             else:
                 await migrations.poll([*migrations.started, *(changed_ids or ())])
-            now = loop.time()
+            self._fleet.speeds.expire_samples(now := loop.time())
             await migrations.cancel(
                 [item for item in migrations.started.values() if now > item.deadline]
             )
@@ -409,6 +411,11 @@ class Planner:
             await self._check_cancellations(
                 item for item in migrations.cancelling.values() if host in _list_hosts(item)
             )
+            if cause := self._find_slow_source_cause(host):
+                self._selector.mark_postponed(host)
+                await migrations.cancel(migrations.list_transfers(host), cause)
+                return [Blocker("migration_not_converging", host, cause)]
+            await self._redirect_slow_transfers(host, drain)
             is_moving = any(item.state != "reserved" for item in migrations.list_transfers(host))
             if drain.has_aborted or not is_moving or host in self._early_starts.waiting_hosts:
                 drain.has_aborted = False
@@ -436,6 +443,45 @@ class Planner:
             await _wait_for_change(
                 drain, _FULL_POLL_INTERVAL_S if is_undisturbed else _POLL_INTERVAL_S
             )
+
+    def _find_slow_source_cause(self, host: str) -> str:
+        """Return why an upgrade gives the host's slot to another for now, or ""."""
+        source, speeds = self._fleet.hosts.get(host), self._fleet.speeds
+        if not (source and speeds.is_slow_source(source) and self._context.owner == UPGRADE_OWNER):
+            return ""
+        running = (item for item in self._migrations.list_transfers(host) if item.started_time)
+        is_measured = any(speeds.is_calibrated(get_path_rate(item.path)) for item in running)
+        return speeds.describe_host(source) * (is_measured and self._selector.can_postpone(source))
+
+    async def _redirect_slow_transfers(self, host: str, drain: Drain) -> None:
+        """Cancel the moves to slow hosts that would end sooner elsewhere, to reserve them again."""
+        hosts, speeds = self._fleet.hosts, self._fleet.speeds
+        slow = {
+            item.move.guest_id: item
+            for item in self._migrations.list_transfers(host)
+            if (destination := hosts.get(item.move.destination))
+            and speeds.is_slow(destination)
+            and item.move.guest_id not in drain.redirected_ids
+            and _is_worth_restarting(item, speeds)
+        }
+        if not slow or host not in hosts:
+            return
+        await self._synchronize(host)
+        if (source := hosts.get(host)) is None:
+            return
+        guests = [guest for guest in source.guests if guest.guest_id in slow]
+        backlog_mib = self._migrations.backlog_mib
+        for move in plan_drain(self._fleet, source, guests, backlog_mib, keeps_reserve=True).moves:
+            transfer = slow[move.guest.guest_id]
+            previous = hosts.get(transfer.move.destination)
+            if (
+                previous
+                and speeds.is_slow(previous)
+                and not speeds.is_slow(hosts[move.destination])
+            ):
+                if transfer.state != "reserved":
+                    drain.redirected_ids.add(move.guest.guest_id)
+                await self._migrations.cancel([transfer], speeds.describe_host(previous))
 
     async def _reserve_remaining(
         self, source: Host, scope: DrainScope, drain: Drain
@@ -506,6 +552,14 @@ class Planner:
         for result in results:
             if isinstance(result, BaseException):
                 raise result
+
+
+def _is_worth_restarting(transfer: Transfer, speeds: Speeds) -> bool:
+    if transfer.state != "running":
+        return transfer.state == "reserved"
+    remaining_mib = transfer.guest.memory_mib - transfer.copied_mib
+    is_calibrated = speeds.is_calibrated(get_path_rate(transfer.path))
+    return is_calibrated and remaining_mib * transfer.slow_factor > 2 * transfer.guest.memory_mib
 
 
 def _list_hosts(transfer: Transfer) -> set[str]:

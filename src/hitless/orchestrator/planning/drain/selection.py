@@ -19,6 +19,7 @@ from hitless.orchestrator.planning.drain.guests import BusyGuests, estimate_drai
 from hitless.orchestrator.planning.drain.links import Link, get_drain_rate
 from hitless.orchestrator.planning.drain.ordering import HostQueue, compute_memory_budget_s
 from hitless.orchestrator.planning.drain.search import search_drain
+from hitless.orchestrator.planning.drain.speeds import MAX_SAMPLE_AGE_S
 from hitless.placement.model import Host
 from hitless.placement.rules import get_free_mib
 
@@ -62,7 +63,7 @@ class HostSelector:
         self._fleet = fleet
         self._busy_guests = busy_guests
         self._queue = HostQueue()
-        self._skipped_hosts: dict[str, None] = {}  # Those that a guest blocked; an ordered set.
+        self._skipped_hosts: dict[str, None] = {}  # Blocked or slow ones; an ordered set.
         self._expected_end_times: dict[str, float] = {}
 
     def update(self, candidates: Mapping[str, DrainScope]) -> None:
@@ -80,6 +81,18 @@ class HostSelector:
         for name, scope in candidates.items():
             if name not in self._queue:
                 self._enqueue(name, scope)
+
+    def can_postpone(self, host: Host) -> bool:
+        """Whether the slow `host` would still end before the others, if it started later."""
+        context = self._context
+        work_s = self._queue.total_drain_s + len(self._queue) * context.reboot_duration_s
+        remaining_s = work_s / context.policy.max_hosts_in_maintenance
+        drain_s = self._fleet.speeds.get_factor(host) * estimate_drain_s(host, "all_guests")
+        return drain_s + context.reboot_duration_s + MAX_SAMPLE_AGE_S < remaining_s
+
+    def mark_postponed(self, name: str) -> None:
+        """It goes first once it is no longer slow, or can no longer wait."""
+        self._skipped_hosts[name] = None
 
     def mark_started(self, name: str, scope: DrainScope) -> None:
         reboot_s = self._context.reboot_duration_s if scope == "all_guests" else 0
@@ -201,8 +214,11 @@ class HostSelector:
         return {link.name for link, rate in rates.items() if rate >= _BUSY_RATIO * link.mib_per_s}
 
     def _postpone_racks(self, names: Iterable[str], racks: Collection[str]) -> Iterator[str]:
+        """Also skips the slow hosts that can wait, since they may recover meanwhile."""
         postponed = []
         for host in filter(None, map(self._fleet.hosts.get, names)):
+            if self._fleet.speeds.is_slow(host) and self.can_postpone(host):
+                continue
             if host.rack in racks:
                 postponed.append(host.name)
             else:
