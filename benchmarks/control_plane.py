@@ -159,8 +159,12 @@ async def measure_control_plane(cloud):
         "scheduler's capacity": lambda: cloud.run_operation(ledger.load_hosts, None, ()),
         "scheduler, idle": cloud.schedule_guests,
         "revisions": lambda: desired_state.load_revisions(database),
-        "host state": lambda: desired_state.load_host_state(database, "host-1"),
-        "port state": lambda: desired_state.load_port_state(database, "host-1"),
+        "host state": lambda: desired_state.load_host_state(
+            desired_state.StateReader(database), "host-1"
+        ),
+        "port state": lambda: desired_state.load_port_state(
+            desired_state.StateReader(database), "host-1"
+        ),
         "all routes": lambda: desired_state.load_route_state(database, "", -1),
         "no new route": lambda: desired_state.load_route_state(database, "", 1 << 40),
     }.items():

@@ -180,4 +180,6 @@ async def _insert_guests(database: Database, lab: LabDescription, layout: Layout
             async with change_ledger(connection) as change:
                 change.routed_guest_ids.update(row["id"] for row in rows)
                 change.notified_hosts.update(row["host"] for row in rows)
-    await database.execute("ANALYZE (SKIP_LOCKED)", timeout_s=_SETUP_TIMEOUT_S)
+    # Like autovacuum, it leaves the empty tables, whose cached plans would scan them as they grow.
+    tables = "nodes, node_state, members, groups, volumes, servers, guests, routes"
+    await database.execute(f"ANALYZE (SKIP_LOCKED) {tables}", timeout_s=_SETUP_TIMEOUT_S)

@@ -28,6 +28,7 @@ class AgentRequests:
         self._database = database
         self._network = network
         self._tracker = RevisionTracker(database, network.private_network)
+        self._states = desired_state.StateReader(database)
         self._reports = ReportRecorder(database)
         self._sent_ports = weakref.WeakKeyDictionary[Peer, PortState]()
         tasks.spawn(self._tracker.follow_revisions())
@@ -45,7 +46,7 @@ class AgentRequests:
 
         async def load_state() -> HostState:
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                return await desired_state.load_host_state(self._database, host)
+                return await desired_state.load_host_state(self._states, host)
 
         state = await self._tracker.watch_state(host, request.after_revision, load_state)
         return state or HostState(request.after_revision, ())
@@ -57,7 +58,7 @@ class AgentRequests:
             sent = self._sent_ports.get(peer)
             known_ports = sent.ports if sent else ()
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                state = await desired_state.load_port_state(self._database, host, known_ports)
+                state = await desired_state.load_port_state(self._states, host, known_ports)
                 self._sent_ports[peer] = state
                 if sent and sent.revision == request.after_revision:
                     return await desired_state.omit_enforced_ports(

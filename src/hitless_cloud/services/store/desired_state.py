@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hitless.database.client import Database
+from hitless.rpc.batcher import Batcher
 from hitless_cloud.services.messages import (
     HostState,
     Port,
@@ -20,6 +21,13 @@ from hitless_cloud.services.store.transactions import ROUTES_KEY
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 _Rules = tuple[SecurityRule, ...]
+_host_state_decoder = msgspec.json.Decoder(HostState)
+_port_state_decoder = msgspec.json.Decoder(tuple[PortState, list[str]])
+
+
+def _bind_request(sql: str) -> str:
+    return sql.replace("$1", "request.host").replace("$2", "request.revisions")
+
 
 _VOLUME_JSON = """json_build_object(
     'volume_id', v.id, 'size_gb', v.size_gb, 'server_address', v.server_address,
@@ -27,7 +35,9 @@ _VOLUME_JSON = """json_build_object(
 
 # Agents do not see a reservation.
 _HOST_GUESTS = """
-guests g LEFT JOIN migrations m ON m.id = g.migration_id AND m.phase <> 'reserved'
+guests g LEFT JOIN LATERAL (
+    SELECT * FROM migrations WHERE g.migration_id IS NOT NULL AND id = g.migration_id
+    AND phase <> 'reserved' OFFSET 0) m ON true
 WHERE (g.host = $1 OR g.spare_host = $1) AND (g.host = $1 OR m.id IS NOT NULL)"""
 
 # An exited guest claims nothing, so a host may have any number. They must not fill its replies.
@@ -87,6 +97,15 @@ SELECT json_build_array(json_build_object(
     'gateways', {_GATEWAYS_JSON}),
     ARRAY(SELECT g.id::text FROM {_HOST_GUESTS} AND NOT {_IS_CLOSED} AND {_OMITS_RULES}))
 FROM node_state WHERE name = $1"""
+# The subqueries hide the arrays' lengths. PostgreSQL plans a call again for each known host name or
+# length, which costs three times its execution. A request without known revisions is for guests.
+_STATES_SQL = f"""
+SELECT ARRAY(
+    SELECT CASE WHEN request.revisions IS NULL THEN ({_bind_request(_HOST_STATE_SQL)})
+        ELSE ({_bind_request(_PORT_STATE_SQL)}) END::text
+    FROM unnest((SELECT $1::text[]), (SELECT $2::text[]::jsonb[]))
+    WITH ORDINALITY request (host, revisions) ORDER BY ordinality)"""
+_MAX_BATCH_SIZE, _BATCH_CONCURRENCY = 16, 2
 _RULE_PAGE_SQL = "SELECT id::text, rules FROM guests WHERE id = ANY ($1)"
 _APPLIED_RULES_SQL = """
 SELECT id::text, applied_rules_revision FROM guests
@@ -127,20 +146,40 @@ async def load_revisions(
     return msgspec.json.decode(content, type=dict[str, int]), next_cursor
 
 
-async def load_host_state(database: Database, host: str) -> HostState:
-    return msgspec.json.decode(await database.fetch_value(_HOST_STATE_SQL, host), type=HostState)
+class StateReader:
+    """The states that agents need at the same time share one statement and its barrier."""
+
+    def __init__(self, database: Database) -> None:
+        self.database = database
+        self._batches = Batcher(
+            self._fetch_states, max_size=_MAX_BATCH_SIZE, concurrency=_BATCH_CONCURRENCY
+        )
+
+    async def fetch_state(self, host: str, known_revisions: str | None) -> str:
+        """Return the JSON of the ports, or without `known_revisions` that of the guests."""
+        return await self._batches.submit(None, (host, known_revisions))
+
+    async def _fetch_states(self, _: None, requests: list[tuple[str, str | None]]) -> list[str]:
+        states: list[str] = await self.database.fetch_value(
+            _STATES_SQL, *zip(*requests, strict=True)
+        )
+        return states
+
+
+async def load_host_state(reader: StateReader, host: str) -> HostState:
+    return _host_state_decoder.decode(await reader.fetch_state(host, None))
 
 
 async def load_port_state(
-    database: Database, host: str, known_ports: Collection[Port] = ()
+    reader: StateReader, host: str, known_ports: Collection[Port] = ()
 ) -> PortState:
     """The database sends no rules that `known_ports` have at the same revision."""
     known = {port.guest_id: port for port in known_ports if port.rules}
     revisions = msgspec.json.encode({key: port.rules_revision for key, port in known.items()})
-    content = await database.fetch_value(_PORT_STATE_SQL, host, revisions.decode())
+    content = await reader.fetch_state(host, revisions.decode())
     state, rules, missing_ids = _decode_port_state(content, known)
     if missing_ids:
-        async with database.transaction(_PAGING_TIMEOUT_S) as connection:
+        async with reader.database.transaction(_PAGING_TIMEOUT_S) as connection:
             await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
             content = await connection.fetchval(_PORT_STATE_SQL, host, revisions.decode())
             state, rules, missing_ids = _decode_port_state(content, known)
@@ -156,7 +195,7 @@ def _decode_port_state(
     content: str, known: Mapping[str, Port]
 ) -> tuple[PortState, dict[str, _Rules], list[str]]:
     """Also return the omitted rules that are `known`, and the guests whose rules are not."""
-    state, omitted_ids = msgspec.json.decode(content, type=tuple[PortState, list[str]])
+    state, omitted_ids = _port_state_decoder.decode(content)
     revisions = {port.guest_id: port.rules_revision for port in state.ports}
     rules = {
         key: known[key].rules

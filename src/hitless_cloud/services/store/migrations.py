@@ -95,7 +95,8 @@ def edit_migrations(
     change: LedgerChange, migration_ids: Iterable[str]
 ) -> contextlib.AbstractAsyncContextManager[dict[str, LockedMigration]]:
     """Like `edit_migration`, for the unfinished ones among `migration_ids`. Locks their guests."""
-    return _edit_migrations(change, "id = ANY ($1)", list(migration_ids))
+    # The subquery hides the array's length, for which PostgreSQL would plan each call again.
+    return _edit_migrations(change, "id = ANY ((SELECT $1::text[])::text[])", list(migration_ids))
 
 
 async def apply_reports(
