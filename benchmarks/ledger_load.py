@@ -21,7 +21,7 @@ from hitless_cloud.driver.driver import BuiltinDriver
 from hitless_lab.launcher.credentials import load_credentials
 from hitless_lab.launcher.lifecycle import CREDENTIALS_FILE
 
-DURATION_S = 10
+DURATION_S = 8
 COUNT_PER_SOURCE = 4
 CREATE_COUNT = 1000
 TIMEOUT_S = 60

@@ -14,6 +14,7 @@ import asyncpg
 import msgspec
 
 from hitless.database.client import BARRIER_CALL, Connection, Database
+from hitless.rpc.batcher import Batcher
 from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.compat.heartbeat_session import HeartbeatSession
 from hitless_cloud.compat.membership import (
@@ -45,6 +46,10 @@ WITH recorded AS (
     ON CONFLICT (name) DO UPDATE SET agent_address = excluded.agent_address
     WHERE nodes.agent_address <> excluded.agent_address
 ) SELECT {BARRIER_CALL}"""
+_MEMBER_NODES_SQL = """
+SELECT ARRAY(
+    SELECT (SELECT node FROM members WHERE incarnation = requested)
+    FROM unnest((SELECT $1::text[])) WITH ORDINALITY _ (requested, ordinal) ORDER BY ordinal)"""
 _RETIRE_SQL = f"SELECT retire_member($1, $2), {BARRIER_CALL}"
 # SKIP LOCKED: a batch never waits for a registration, and the next batch repeats what it skipped.
 # $3 are the members whose own row in `heartbeats` keeps them reachable.
@@ -104,6 +109,9 @@ class Registry:
 
     def __init__(self, database: Database, session: HeartbeatSession | None = None) -> None:
         self._database = database
+        self._registration_checks = Batcher(
+            self._check_registrations, concurrency=2, max_delay_s=0.1
+        )
         self._session = session
         self._state: VersionState | None = None
         self._refreshed_at = time.monotonic()
@@ -140,11 +148,14 @@ class Registry:
         )
 
     async def is_registered(self, node: str, incarnation: str) -> bool:
-        sql = "SELECT FROM members WHERE node = $1 AND incarnation = $2"
-        is_registered = bool(await self._database.fetch(sql, node, incarnation))
+        is_registered = await self._registration_checks.submit(None, (node, incarnation))
         if not is_registered and self._session is not None:
             self._session.request_check(incarnation)
         return is_registered
+
+    async def _check_registrations(self, _: None, members: list[tuple[str, str]]) -> list[bool]:
+        nodes = await self._database.fetch_value(_MEMBER_NODES_SQL, [item[1] for item in members])
+        return [node == stored for (node, _incarnation), stored in zip(members, nodes, strict=True)]
 
     def is_fenced(self, incarnation: str) -> bool:
         return incarnation in self._fenced

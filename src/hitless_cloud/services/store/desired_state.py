@@ -105,7 +105,7 @@ SELECT ARRAY(
         ELSE ({_bind_request(_PORT_STATE_SQL)}) END::text
     FROM unnest((SELECT $1::text[]), (SELECT $2::text[]::jsonb[]))
     WITH ORDINALITY request (host, revisions) ORDER BY ordinality)"""
-_MAX_BATCH_SIZE, _BATCH_CONCURRENCY = 16, 2
+_MAX_BATCH_SIZE, _BATCH_CONCURRENCY, _MAX_BATCH_DELAY_S = 16, 2, 0.1
 _RULE_PAGE_SQL = "SELECT id::text, rules FROM guests WHERE id = ANY ($1)"
 _APPLIED_RULES_SQL = """
 SELECT id::text, applied_rules_revision FROM guests
@@ -152,7 +152,10 @@ class StateReader:
     def __init__(self, database: Database) -> None:
         self.database = database
         self._batches = Batcher(
-            self._fetch_states, max_size=_MAX_BATCH_SIZE, concurrency=_BATCH_CONCURRENCY
+            self._fetch_states,
+            max_size=_MAX_BATCH_SIZE,
+            concurrency=_BATCH_CONCURRENCY,
+            max_delay_s=_MAX_BATCH_DELAY_S,
         )
 
     async def fetch_state(self, host: str, known_revisions: str | None) -> str:
