@@ -21,8 +21,8 @@ DEVICE, MTU, QUEUE_COUNT = "delay", 9000, 3
 TUNSETIFF, MULTI_QUEUE_TUN_FLAGS = 0x400454CA, 0x1101
 
 
-def delay_packets(namespace_path, deadline, started):
-    """Write each packet of one of the device's queues back to it, half a round trip later."""
+def delay_packets(namespace_path, delay_s, deadline, started):
+    """Write each packet of one of the device's queues back to it, `delay_s` later."""
     os.nice(HIGHEST_PRIORITY_NICE)
     with open_descriptor(namespace_path) as namespace, enter_network_namespace(namespace):
         tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
@@ -35,7 +35,7 @@ def delay_packets(namespace_path, deadline, started):
         if select.select([tun], [], [], max(packets[0][0] - now, 0) if packets else 1)[0]:
             with contextlib.suppress(BlockingIOError):
                 for _ in range(16):
-                    packets.append((time.monotonic() + ROUND_TRIP_S / 2, os.read(tun, MTU)))
+                    packets.append((time.monotonic() + delay_s, os.read(tun, MTU)))
 
 
 async def add_link_delay(lab, database):
@@ -43,7 +43,12 @@ async def add_link_delay(lab, database):
     namespace_path = f"/proc/{get_supervisor_pid(Path(lab.directory))}/ns/net"
     processes = multiprocessing.get_context("spawn")
     started = processes.Barrier(QUEUE_COUNT + 1)
-    arguments = (namespace_path, time.monotonic() + lab.scenario.deadline_s, started)
+    arguments = (
+        namespace_path,
+        ROUND_TRIP_S / 2,
+        time.monotonic() + lab.scenario.deadline_s,
+        started,
+    )
     for _ in range(QUEUE_COUNT):
         processes.Process(target=delay_packets, args=arguments, daemon=True).start()
     started.wait(60)

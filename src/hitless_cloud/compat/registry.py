@@ -148,7 +148,10 @@ class Registry:
         )
 
     async def is_registered(self, node: str, incarnation: str) -> bool:
-        is_registered = await self._registration_checks.submit(None, (node, incarnation))
+        # A NUL would fail the other checks of the batch.
+        is_registered = "\0" not in incarnation and await self._registration_checks.submit(
+            None, (node, incarnation)
+        )
         if not is_registered and self._session is not None:
             self._session.request_check(incarnation)
         return is_registered
