@@ -21,9 +21,15 @@ needs_large_machine = pytest.mark.skipif(
 # Late or lost packets. Corrupt ones have the same promise, and are no known issue.
 PACKET_VIOLATIONS = "(G4|G7|expected) |G5 (?!.*corrupt)"
 # The time and loss limits that saturated CPUs break along with the tested one, and the pause that
-# follows. Wrong bytes, admitted denied traffic and maintenance during a pause are not among them.
+# follows. Wrong answers, error statuses, broken connections, admitted denied traffic and
+# maintenance during a pause are not among them.
+API_DELAYS = (
+    "A1 .*(a \\w+ request (did not succeed within|ended with no response timeout)"
+    "|no write.* succeeded for|succeeded at the first attempt)"
+)
 LIMIT_VIOLATIONS = (
-    f"{PACKET_VIOLATIONS}|A1 |(G6|G8|O4) and \\d+ more|G6 (?!.*(other bytes|echo differs))"
+    f"{PACKET_VIOLATIONS}|{API_DELAYS}|(A1|G6|G8|O4) and \\d+ more"
+    r"|G6 .* on guest \S+ took "
     "|G8 .*took over|O4 .*(unexpected pause|was reported after|went on for)|S2 .*state is paused"
 )
 
