@@ -205,7 +205,7 @@ async def test_pipelined_requests_are_limited(lab, listener):
     request = b"GET /unknown HTTP/1.1\r\nHost: lab\r\n\r\n"
     with open_connections(lab, listener, request * 50_000) as [connection]:
         responses = b"".join(iter(lambda: connection.recv(1 << 16), b""))
-    assert responses.endswith(b"Invalid HTTP request received.")
+    assert responses.endswith(b"Too many pipelined requests.")
 
 
 async def test_event_streams_of_a_viewer_do_not_exclude_operators(lab):

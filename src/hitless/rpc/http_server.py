@@ -1,8 +1,7 @@
 """Serves an ASGI application with uvicorn's protocol, and stops without failing a request.
 
-uvicorn bounds neither the size nor the duration of a request that is still arriving, and at its
-connection limit it refuses the newest client. Here a client that sends or reads nothing cannot
-exclude another (journal/design/listener-limits.md).
+At its connection limit uvicorn refuses the newest client. Here a client that sends or reads nothing
+cannot exclude another (journal/design/listener-limits.md).
 
 Closing an idle connection races with the client's next request, which is why uvicorn's own shutdown
 fails some. This server closes a connection only after a response that announces it, and otherwise
@@ -13,128 +12,43 @@ import asyncio
 import socket
 import ssl
 import time
-import weakref
-from typing import Any
+from typing import cast
 
 import uvicorn
-from starlette.types import ASGIApp, Scope
-from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 from uvicorn.server import ServerState
 
 from hitless.rpc.acceptor import Acceptor
+from hitless.rpc.http_connection import KEEP_ALIVE_TIMEOUT_S, HttpConnection
 from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S
 
-MAX_CONNECTION_COUNT = 2000
-MAX_HEADER_BYTES = 64 << 10
-MAX_PIPELINED_REQUEST_COUNT = 2048  # Of all connections together; each takes kilobytes.
-_PIPELINE_CHECK_INTERVAL = 16  # A shorter pipeline is always accepted.
-REQUEST_TIMEOUT_S = 10.0  # From the handshake, or a later request's first byte, to its last byte.
-KEEP_ALIVE_TIMEOUT_S = 120  # Longer than HAProxy's, so that HAProxy closes first.
 IDLE_DRAIN_TIMEOUT_S = 5.0
 REQUEST_DRAIN_TIMEOUT_S = 15.0
 _DRAIN_POLL_INTERVAL_S = 0.01
-_PROTOCOL_KEY = "hitless.protocol"
+_CONNECTION_KEY = "hitless.connection"
 
 
 def extend_request_timeout(scope: Scope, timeout_s: float) -> None:
     """Give the rest of an authorized request's body `timeout_s` to arrive."""
-    protocol = scope["state"][_PROTOCOL_KEY]()
-    if protocol and protocol.scope is scope and protocol._request_timer is not None:
-        protocol._cancel_request_timer()
-        protocol._start_request_timer(timeout_s)
+    scope["state"][_CONNECTION_KEY].extend_request_timeout(timeout_s)
 
 
-class _Protocol(HttpToolsProtocol):
-    def __init__(
-        self, config: uvicorn.Config, state: ServerState, connections: dict["_Protocol", None]
-    ) -> None:
-        super().__init__(config, state, {_PROTOCOL_KEY: weakref.ref(self)})
-        self._connections = connections  # An ordered set: the least recent request first.
-        self._is_receiving = True
-        self._header_bytes = 0  # Of the request line and headers, or of the trailers.
-        self._request_timer: asyncio.TimerHandle | None = None
-        self._running_cycle: RequestResponseCycle | None = None  # `cycle` is the latest request's.
-
-    def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        super().connection_made(transport)
-        self._connections[self] = None
-        self._start_request_timer()
-        if len(self._connections) > MAX_CONNECTION_COUNT:
-            evicted = next(item for item in self._connections if item._is_waiting_for_client())
-            del self._connections[evicted]
-            evicted.transport.abort()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._connections.pop(self, None)
-        self._cancel_request_timer()
-        if (cycle := self._running_cycle) and not cycle.response_complete:
-            cycle.disconnected = True  # uvicorn tells only a request that is pipelined behind it.
-            cycle.message_event.set()
-        super().connection_lost(exc)
-
-    def _start_asgi_task(self, cycle: RequestResponseCycle, app: Any) -> None:
-        self._running_cycle = cycle
-        super()._start_asgi_task(cycle, app)
-
-    def data_received(self, data: bytes | memoryview) -> None:
-        if self.transport.is_closing():
-            return
-        self._is_receiving = True  # The empty lines before a request cause no callback.
-        self._header_bytes += len(data)
-        super().data_received(data)
-        if self._header_bytes > MAX_HEADER_BYTES:
-            self._reject_request(f"The headers exceed {MAX_HEADER_BYTES} bytes.")
-        elif self._is_receiving:
-            self._start_request_timer()
-        elif self.cycle.response_complete:
-            self.on_response_complete()  # It preceded the body. This starts the keep-alive timer.
-
-    def on_message_begin(self) -> None:
-        self._is_receiving = True
-        super().on_message_begin()
-
-    def on_headers_complete(self) -> None:
-        if (len(self.pipeline) + 1) % _PIPELINE_CHECK_INTERVAL == 0 and (
-            sum(len(item.pipeline) for item in self._connections) > MAX_PIPELINED_REQUEST_COUNT
-        ):
-            raise ValueError("too many pipelined requests")  # Stops the parser, with status 400.
-        self._header_bytes = 0
-        if self in self._connections:
-            self._connections[self] = self._connections.pop(self)
-        super().on_headers_complete()
-
-    def on_body(self, body: bytes) -> None:
-        self._header_bytes = 0
-        super().on_body(body)
-
-    def on_message_complete(self) -> None:
-        self._is_receiving, self._header_bytes = False, 0
-        self._cancel_request_timer()
-        super().on_message_complete()
-
-    def _is_waiting_for_client(self) -> bool:
-        return self._is_receiving or self.cycle.response_complete or self.flow.write_paused
-
-    def _start_request_timer(self, timeout_s: float | None = None) -> None:
-        if self._request_timer is None:
-            timeout_s = timeout_s or REQUEST_TIMEOUT_S
-            message = f"The request was not complete within {timeout_s:g} s."
-            self._request_timer = self.loop.call_later(timeout_s, self._reject_request, message)
-
-    def _cancel_request_timer(self) -> None:
-        if self._request_timer is not None:
-            self._request_timer.cancel()
-            self._request_timer = None
-
-    def _reject_request(self, message: str) -> None:
-        if not self.transport.is_closing():
-            self.send_400_response(message)
+async def _wait_for_disconnect(connection: HttpConnection, receive: Receive) -> Message:
+    """uvicorn reports a lost connection only to its latest request, even a pipelined one."""
+    tasks = [asyncio.ensure_future(receive()), asyncio.ensure_future(connection.lost.wait())]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+    return {"type": "http.disconnect"}
 
 
 class HttpServer:
     def __init__(self, application: ASGIApp, tls_context: ssl.SSLContext) -> None:
         self._config = uvicorn.Config(
-            application,
+            self._serve_request,
             interface="asgi3",
             ws="none",
             lifespan="off",
@@ -145,16 +59,19 @@ class HttpServer:
             timeout_keep_alive=KEEP_ALIVE_TIMEOUT_S,
         )
         self._config.load()
+        self._application = application
         self._tls_context = tls_context
         self._state = ServerState()
-        self._connections: dict[_Protocol, None] = {}
+        self._connections: dict[HttpConnection, None] = {}
+        self._running_count = 0
+        self._is_stopping = False
 
     def start(self, listener: socket.socket) -> None:
         """Take ownership of `listener`."""
         with listener:
             self._acceptor = Acceptor(
                 listener,
-                lambda: _Protocol(self._config, self._state, self._connections),
+                lambda: HttpConnection(self._create_protocol, self._connections),
                 self._tls_context,
                 HANDSHAKE_TIMEOUT_S,
             )
@@ -162,23 +79,51 @@ class HttpServer:
     async def stop(self) -> None:
         """Finish the requests of every accepted connection. Later ones wait for a successor."""
         self._acceptor.stop_accepting()
-        self._state.lame_duck = True
-        for connection in self._connections:
-            connection.retire(within=IDLE_DRAIN_TIMEOUT_S)
-        await self._wait_until_drained(IDLE_DRAIN_TIMEOUT_S)
-        for connection in list(self._connections):
-            connection.shutdown()
-        await self._wait_until_drained(REQUEST_DRAIN_TIMEOUT_S)
+        self._is_stopping = True
+        await self._wait_until_drained(IDLE_DRAIN_TIMEOUT_S, closes_idle=False)
+        await self._wait_until_drained(REQUEST_DRAIN_TIMEOUT_S, closes_idle=True)
         self.close()
 
     def close(self) -> None:
         self._acceptor.close()
         for connection in list(self._connections):
-            connection.transport.close()
+            connection.close()
 
-    async def _wait_until_drained(self, timeout_s: float) -> None:
+    def _create_protocol(self, connection: HttpConnection) -> asyncio.Protocol:
+        return HttpToolsProtocol(self._config, self._state, {_CONNECTION_KEY: connection})
+
+    async def _serve_request(self, scope: Scope, receive: Receive, send: Send) -> None:
+        connection = cast(HttpConnection, scope["state"][_CONNECTION_KEY])
+        has_more_body = True
+
+        async def receive_message() -> Message:
+            nonlocal has_more_body
+            if not has_more_body:
+                return await _wait_for_disconnect(connection, receive)
+            message = await receive()
+            has_more_body = message.get("more_body", False)
+            return message
+
+        async def send_message(message: Message) -> None:
+            is_last_response = self._is_stopping and connection.unanswered_count == 1
+            if is_last_response and message["type"] == "http.response.start":
+                headers = [*message.get("headers", ()), (b"connection", b"close")]
+                message = {**message, "headers": headers}
+            await send(message)
+
+        self._running_count += 1
+        try:
+            await self._application(scope, receive_message, send_message)
+        finally:
+            self._running_count -= 1
+            connection.finish_request()
+
+    async def _wait_until_drained(self, timeout_s: float, *, closes_idle: bool) -> None:
         deadline = time.monotonic() + timeout_s
         while time.monotonic() < deadline and (
-            self._connections or self._state.tasks or self._acceptor.has_handshakes()
+            self._connections or self._running_count or self._acceptor.has_handshakes()
         ):
+            for connection in list(self._connections) if closes_idle else ():
+                if not connection.unanswered_count:
+                    connection.close()
             await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
