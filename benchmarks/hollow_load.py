@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 import uvloop
 
-from hitless.rpc.http_client import HttpClient
 from hitless.rpc.tls import create_anonymous_context
 from hitless_lab.launcher.units import HIGHEST_PRIORITY_NICE
+from hitless_lab.load.http_client import HttpClient
 
 REQUESTS_PER_S_PER_PROCESS = 1500
 RETRY_TIMEOUT_S = 30

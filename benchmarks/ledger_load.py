@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from hitless.node.certificates.issuance import issue_certificate, write_credential
 from hitless.orchestrator.driver import Move
 from hitless.placement import rules
-from hitless.rpc.http_client import HttpClient
 from hitless.rpc.tls import ORCHESTRATOR_ROLE, create_anonymous_context
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.driver import BuiltinDriver
 from hitless_lab.launcher.credentials import load_credentials
 from hitless_lab.launcher.lifecycle import CREDENTIALS_FILE
+from hitless_lab.load.http_client import HttpClient
 
 DURATION_S = 8
 COUNT_PER_SOURCE = 4

@@ -12,7 +12,6 @@ from typing import Any, TypeVar
 import msgspec
 
 from hitless.orchestrator.runtime.calls import run_concurrently
-from hitless.rpc.http_client import HttpClient
 from hitless.rpc.tls import create_anonymous_context
 from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.checker.limits import TOGGLED_PORTS
@@ -27,6 +26,7 @@ from hitless_lab.guest.protocol import (
     encode_user_data,
 )
 from hitless_lab.layout import Layout, PlannedGuest
+from hitless_lab.load.http_client import HttpClient
 
 T = TypeVar("T")
 _CONNECTION_COUNT = 16

@@ -10,11 +10,11 @@ from typing import TypeVar
 
 import msgspec
 
-from hitless.rpc.http_client import HttpClient, NotConnectedError, Response
 from hitless.rpc.tls import create_anonymous_context
 from hitless_lab.checker.history import ApiCall, Attempt, History, ServerState
 from hitless_lab.checker.limits import MAX_RETRY_DURATION_S
 from hitless_lab.description import LabDescription
+from hitless_lab.load.http_client import HttpClient, NotConnectedError, Response
 
 T = TypeVar("T")
 DEFAULT_RETRY_DELAY_S = 0.5  # After a failure without Retry-After.

@@ -10,11 +10,10 @@ import ssl
 import time
 import uuid
 from collections.abc import Awaitable, Callable, Iterator
-from typing import NamedTuple
 
 import msgspec
 
-from hitless.rpc.http_client import HttpClient
+from hitless_cloud.driver.probes.api_connection import ApiConnection, ApiReply
 from hitless_cloud.driver.probes.context import ProbeContext, ProbeGuest
 from hitless_cloud.driver.probes.measurements import (
     API_LIFECYCLE_ERRORS,
@@ -28,7 +27,6 @@ from hitless_cloud.services.store import probes
 
 # 1% of errors in writes alone is then 9 failures in 30 s.
 _CYCLE_INTERVAL_S = 1 / 30
-_REQUEST_TIMEOUT_S = 4.0  # That of the proxy.
 _ROUTE_REFRESH_CYCLE_COUNT = 150
 _RESOURCE_CYCLE_COUNT = 30  # The deletion of a volume takes the ledger's lock.
 _RESOURCES: tuple[tuple[str, dict[str, object]], ...] = (
@@ -38,12 +36,6 @@ _RESOURCES: tuple[tuple[str, dict[str, object]], ...] = (
 _UNSCHEDULABLE_POOL = "hitless-probe"
 _SPECIAL_TEXT = " '\"\\%_=,;\n\tÄß漢\U0001f600"
 _NAME_PATTERN = re.compile(r"probe-([0-9]{1,10})-")
-
-
-class ApiReply(NamedTuple):
-    is_success: bool
-    content: bytes
-    latency_s: float
 
 
 SendRequest = Callable[..., Awaitable[ApiReply]]  # Takes the method, the path and any body.
@@ -201,25 +193,17 @@ class ApiProber:
 
     @contextlib.contextmanager
     def _open_client(self, replica: str) -> Iterator[SendRequest]:
-        """Not httpx, which needs a third of a core for these requests."""
-        client = HttpClient(f"https://{self.addresses[replica]}", self._tls_context, replica)
+        connection = ApiConnection(self.addresses[replica], replica, self._tls_context)
 
         async def send_request(
             method: str, path: str, body: object = None, idempotency_key: str = "", token: str = ""
         ) -> ApiReply:
-            headers = f"Authorization: Bearer {token or self._token}\r\n"
-            headers += f"Idempotency-Key: {idempotency_key}\r\n" if idempotency_key else ""
+            headers = {"Authorization": f"Bearer {token or self._token}"}
+            headers |= {"Idempotency-Key": idempotency_key} if idempotency_key else {}
             content = b"" if body is None else msgspec.json.encode(body)
-            started_at = time.monotonic()
-            try:
-                reply = await client.send_request(
-                    method, path, headers, content, _REQUEST_TIMEOUT_S
-                )
-            except OSError:
-                return ApiReply(False, b"", time.monotonic() - started_at)
-            return ApiReply(200 <= reply.status < 300, reply.body, time.monotonic() - started_at)
+            return await connection.send_request(method, path, headers, content)
 
-        with contextlib.closing(client):
+        with contextlib.closing(connection):
             yield send_request
 
     async def _create_record(self, replica: str) -> _Record | None:

@@ -1,4 +1,7 @@
-"""A small HTTPS client: it never retries by itself, and adds little latency of its own."""
+"""The load generator's HTTPS client. It never retries, and adds little latency of its own.
+
+With aiohttp, a stall of 2 s was measured as one of 4 s (journal/design/libraries.md).
+"""
 
 import asyncio
 import collections
