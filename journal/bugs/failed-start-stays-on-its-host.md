@@ -37,3 +37,5 @@ still ends the server. Taking its `exited` for `not-started` would run a guest t
 `tests/agents/test_compute.py`.
 
 **Reruns.** api/12 failed in 2 of 2 runs with only the scheduler's part, and passed with the whole fix.
+
+**Closed in 0.3.0.** What remained needed a rollback to the code of 0.2.0 or 0.1.0, which is no longer supported.

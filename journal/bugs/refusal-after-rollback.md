@@ -21,3 +21,5 @@ fence its own delayed attempts during an upgrade, which can erase a volume. That
 `test_key_of_a_404_is_refused_for_another_request`, and the first one's counterpart for a conflict, which is expected to fail.
 
 **Reruns.** record/01 passed.
+
+**Closed in 0.3.0.** What remained needed a rollback to the code of 0.2.0 or 0.1.0, which is no longer supported.

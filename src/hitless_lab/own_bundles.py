@@ -43,7 +43,6 @@ def use_own_bundles(scenario: Scenario, paths: Sequence[Path], release_key: Path
             item.release: {
                 "path": str(path.absolute()),
                 "release_key": str(release_key.absolute()),
-                "manifest_version": item.format_version,
             }
             for path, item in zip(paths, manifests, strict=True)
         },

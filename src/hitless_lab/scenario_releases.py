@@ -13,7 +13,6 @@ from hitless_lab.scenario_values import RELEASE_NUMBERS, FormatVersion, Release
 class OwnBundle(Strict, frozen=True):
     path: str
     release_key: str
-    manifest_version: int  # 1 is that of hitless 0.1.0.
 
 
 class ReleaseChain(Strict, frozen=True):

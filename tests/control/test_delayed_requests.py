@@ -1,7 +1,6 @@
 """An attempt that executes after its retry was answered has no effect."""
 
 import asyncio
-import hashlib
 import math
 import time
 import uuid
@@ -14,7 +13,6 @@ from hitless_cloud.services.api import administration, draining, operation, serv
 from hitless_cloud.services.store import cordons
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_tenant_token, report_guest
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 KEY = {"Idempotency-Key": "first"}
@@ -148,31 +146,6 @@ async def test_update_returns_the_rules_that_committed_before_it(cloud):
         await connection.execute(sql, "alice", server_id, "[]", 0)
 
     assert (await update).json()["rules_revision"] == 2
-
-
-async def list_keys_that_the_previous_api_misreads(cloud, path, expected_status):
-    """That of hitless 0.2.0 answers `idempotency_key_reused` for a row with another hash."""
-    response = await cloud.client.delete(path, headers={"Idempotency-Key": "repeated"})
-    assert response.status_code == expected_status
-    request_hash = hashlib.sha256(f"DELETE {path}\n".encode()).digest()
-    sql = "SELECT key FROM idempotency_keys WHERE key = 'repeated' AND request_hash <> $1"
-    return await cloud.database.fetch(sql, request_hash)
-
-
-async def test_repeat_of_a_404_gets_it_again_after_a_rollback(cloud):
-    path = f"/v1/servers/{uuid.uuid4()}"
-
-    assert await list_keys_that_the_previous_api_misreads(cloud, path, 404) == []
-
-
-@mark_known_issue("refusal-after-rollback")
-async def test_repeat_of_a_conflict_gets_it_again_after_a_rollback(cloud):
-    path = f"/v1/volumes/{(await cloud.create_server())['volume_id']}"
-
-    keys = await list_keys_that_the_previous_api_misreads(cloud, path, 409)
-
-    with expect_known_issue():
-        assert keys == []
 
 
 async def test_key_of_a_404_is_refused_for_another_request(cloud):

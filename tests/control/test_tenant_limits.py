@@ -31,7 +31,6 @@ from hitless_cloud.services.store import (
 )
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_guests, import_release, report_event, report_guest
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 
@@ -299,17 +298,3 @@ async def test_agent_that_is_replaced_while_it_gives_a_guest_back_loses_no_serve
 
     expected = [("pending", None), ("starting", "host-0")]
     assert [(item["status"], item["host"]) for item in placements] == expected
-
-
-@mark_known_issue("failed-start-stays-on-its-host")
-async def test_rollback_of_an_agent_that_gives_a_guest_back_loses_no_server(cloud):
-    host = await cloud.add_node("host-0")
-    server_id = (await cloud.create_server())["id"]
-    await cloud.schedule_guests()
-    await report_event(host, server_id, "start_failed")
-
-    await report_guest(host, server_id, "exited")  # The agent of 0.2.0 finds no process.
-
-    placement = await cloud.get_placement(server_id)
-    with expect_known_issue():
-        assert placement["status"] == "pending"

@@ -5,6 +5,7 @@ import random
 import pytest
 
 from hitless.database.client import Database
+from hitless.database.standbys import StandbyMonitor
 from hitless.node.certificates.issuance import create_release_keys
 from hitless.orchestrator.driver import Guarantees
 from hitless.orchestrator.model import records
@@ -169,6 +170,18 @@ async def test_missing_chunks_are_stored_and_read_by_the_next_attempt(servers, l
     await store.save([large_bundle], epoch)
     await follower.refresh()
     assert follower.bundles == {"3": large_bundle}
+
+
+async def test_chunks_wait_for_a_lagging_standby(servers, large_bundle, monkeypatch):
+    stored_counts = []
+
+    async def lag_every_other_time(_monitor, database):
+        stored_counts.append(await count_chunks(database))
+        return len(stored_counts) % 2 == 1
+
+    monkeypatch.setattr(StandbyMonitor, "has_lagging_standby", lag_every_other_time)
+    await servers.create_store().save([large_bundle], servers.recorder.epoch)
+    assert stored_counts == [0, 0, 1, 1, 2, 2, 3, 3]
 
 
 async def test_backup_holds_a_large_bundle_whole(servers, large_bundle):

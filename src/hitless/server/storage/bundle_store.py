@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Collection, Sequence
 from pathlib import Path
 
 from hitless.database.client import Connection, Database
+from hitless.database.standbys import StandbyMonitor
 from hitless.linux.files import Buffer
 from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.bundle import Bundle, compute_digest, open_bundle
@@ -17,6 +18,7 @@ from hitless.server.storage import bundle_chunks
 RETAINED_BUNDLE_COUNT = 6  # A returning node may need the reboot commands of an earlier release.
 MAX_UPLOAD_COUNT = 16  # Every server keeps a copy of each.
 _TRANSFER_TIMEOUT_S = 30.0
+_STANDBY_POLL_INTERVAL_S = 0.02
 _SAVE_SQL = """
 INSERT INTO bundles (release, digest, content) VALUES ($1, $2, $3)
 ON CONFLICT (release) DO UPDATE SET digest = $2, content = $3, save_order = DEFAULT
@@ -95,7 +97,10 @@ class _BundleTable:
         if not (chunks := list(bundle_chunks.split_content(bundle.digest, bundle.content))):
             return
         rows = await self._database.fetch(bundle_chunks.LIST_NUMBERS_SQL, bundle.digest)
+        standbys = StandbyMonitor()
         for number in sorted(set(range(len(chunks))) - {row[0] for row in rows}):
+            while await standbys.has_lagging_standby(self._database):
+                await asyncio.sleep(_STANDBY_POLL_INTERVAL_S)
             async with self._begin_as_leader(epoch) as connection:
                 await connection.execute(bundle_chunks.INSERT_SQL, *chunks[number])
 

@@ -1,0 +1,29 @@
+# Only the previous version runs beside this one
+
+## Problem
+
+0.2.1 ran beside 0.2.0 and 0.1.0, and took a database over from Patroni. That was 34 mentions in 29 files, four labs in the
+serial part of the test suite, and known issues that no supported path could reach once a cloud had passed through 0.2.1.
+
+## Decision
+
+Code that *runs beside* 0.1.0 or 0.2.0 is deleted. Code that *opens what they stored*, or adopts what they started, stays: a guest
+can outlive any number of upgrades. So the filter still honours the marker of a guest that ran under 0.1.0, and no longer sets it.
+The shared set of UDP flows stays, because the frozen layouts of releases 1 to 4 name it.
+
+`self pack` and `self replace` refuse the two versions. Nothing refuses a *cloud* that still runs their bundles: a bundle does not say
+which version built it, so only the changelog does.
+
+## Tests
+
+- Two labs start from 0.2.1. One follows the changelog: it pauses, resumes and rolls back the upgrade of the daemons, finalizes it,
+  and then takes the cloud to the newest release, back, and forward again. In the other, 0.2.1 pauses an upgrade after its first
+  migration, and this version finishes it. They took 78 to 89 s and 37 to 47 s.
+- The earlier stored files had one record of each type, and no real history. `tests/upgrade/record_stored.py` runs a commit's own
+  lab and fixtures, and keeps what they write. Run it for each new release.
+
+## Wrong guesses
+
+- That only an older node agent refuses the usage query. Simulated and hollow hosts do too, and their soaks paused.
+- That only an older network agent lacks a guest's sets when its flows arrive. Any agent can, for a moment.
+- That a lab's decoder could import one module name from every bundle. The bundles of 0.2.1 have the earlier layout.
