@@ -11,8 +11,9 @@ Code that *runs beside* 0.1.0 or 0.2.0 is deleted. Code that *opens what they st
 can outlive any number of upgrades. So the filter still honours the marker of a guest that ran under 0.1.0, and no longer sets it.
 The shared set of UDP flows stays, because the frozen layouts of releases 1 to 4 name it.
 
-`self pack` and `self replace` refuse the two versions. Nothing refuses a *cloud* that still runs their bundles: a bundle does not say
-which version built it, so only the changelog does.
+`self pack` and `self replace` refuse the two versions. An operator may also have upgraded the daemons to 0.2.1 and never applied a
+release that it built. A bundle does not say which version built it, so the preflight tells by two modules in its code. It refuses a
+bundle of this version beside an older one than 0.2.1, and accepts one of 0.2.1, which is the remedy.
 
 ## Tests
 

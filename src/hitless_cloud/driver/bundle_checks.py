@@ -12,6 +12,19 @@ from hitless_cloud.releases.build import CODE_ARCHIVE, list_schema_steps
 _ENTRY_POINT = re.compile(r"hitless(?:_cloud)?\.releases\.v(\d+)\.\w+")
 # Code without this module, which is that of hitless 0.1.0, takes its name for its format version.
 _NAMES_MODULE = "hitless_cloud/compat/release_names.py"
+# The first version of hitless whose bundles have each of these modules.
+_MODULE_OF_0_2_1 = "hitless/protocol/stored_processes.py"
+_MODULE_OF_0_3_0 = "hitless/rpc/progress.py"
+
+
+def find_predecessor_problems(bundle: Bundle, running: Bundle) -> Iterator[str]:
+    """Yield a reason if the code in `bundle` cannot run beside that of the `running` bundle."""
+    paths = _list_code_paths(running)
+    if paths and _MODULE_OF_0_2_1 not in paths and _MODULE_OF_0_3_0 in _list_code_paths(bundle):
+        yield (
+            f"it cannot run beside release {running.manifest.release}, whose code is older than"
+            " hitless 0.2.1; first finalize a release that 0.2.1 has built, such as a patch"
+        )
 
 
 def find_bundle_problems(bundle: Bundle, current_version: int) -> Iterator[str]:

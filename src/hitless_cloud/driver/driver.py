@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 import uuid
-from collections.abc import AsyncIterator, Collection, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterator, Mapping, Sequence
 from typing import Literal
 
 import asyncpg
@@ -29,6 +29,7 @@ from hitless.orchestrator.driver import (
     Sample,
     SchemaProgress,
 )
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
@@ -38,7 +39,7 @@ from hitless.rpc.tasks import wait_for_event
 from hitless.rpc.tls import TlsConfig, create_anonymous_context, create_context
 from hitless_cloud.compat import cap, release_names
 from hitless_cloud.driver.acknowledgements import wait_for_acknowledgements
-from hitless_cloud.driver.bundle_checks import find_bundle_problems
+from hitless_cloud.driver.bundle_checks import find_bundle_problems, find_predecessor_problems
 from hitless_cloud.driver.checks import GateChecks
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.interface import USE_INTERFACE_SQL, USE_TABLES_SQL
@@ -80,11 +81,18 @@ AND EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
 class BuiltinDriver:
     guarantees = Guarantees(rollback_after_activation=True, only_first_roles_write_rows=True)
 
-    def __init__(self, config: BuiltinConfig, nodes: NodeApi, tls: TlsConfig) -> None:
+    def __init__(
+        self,
+        config: BuiltinConfig,
+        nodes: NodeApi,
+        tls: TlsConfig,
+        get_bundle: Callable[[str], Bundle] | None = None,
+    ) -> None:
         context = create_anonymous_context(tls.authority)
         self._http = httpx.AsyncClient(verify=context, timeout=1.5, trust_env=False)
         self._database = Database(config.database, session_sql=USE_INTERFACE_SQL)
         self._nodes = nodes
+        self._get_bundle = get_bundle
         self._probes = ProbeCollector(config, self._database, self._change, nodes, context)
         self._gate = GuestGate(self._database, nodes, self._probes.prober)
         self._checks = GateChecks(self._gate, nodes, self._http, config.api_health_url)
@@ -169,7 +177,12 @@ class BuiltinDriver:
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         version = await self._database.fetch_value("SELECT contracted FROM version_state")
-        return list(find_bundle_problems(bundle, version))
+        problems = list(find_bundle_problems(bundle, version))
+        if self._get_bundle is not None:
+            with contextlib.suppress(RefusedError):  # The orchestrator reports a missing bundle.
+                running = self._get_bundle((await self.get_version()).contracted)
+                problems += find_predecessor_problems(bundle, running)
+        return problems
 
     async def commit_contract(self, bundle: Bundle) -> None:
         with _convert_refusal("member_unreachable"):

@@ -7,4 +7,4 @@ from hitless_cloud.driver.driver import BuiltinDriver
 
 def create_factory(table: DriverTable) -> DriverFactory:
     builtin = convert_driver_config(table, BuiltinConfig)
-    return lambda context: BuiltinDriver(builtin, context.nodes, context.tls)
+    return lambda context: BuiltinDriver(builtin, context.nodes, context.tls, context.get_bundle)
