@@ -1,6 +1,7 @@
 """One member: applies the decisions of `rules` to its PostgreSQL server.
 
-One loop decides. It runs one activity at a time (hold, follow or lead), and a clone beside `_hold`.
+One loop decides. It runs one activity at a time (freeze the log, follow or lead), and a clone
+beside `_freeze_log`.
 """
 
 import asyncio
@@ -100,7 +101,7 @@ class Agent:
                     self._update(system_id=self._postgres.wal.control.system_id)
                     await self._begin(self._lead(), role="primary")
                     return
-        await self._begin_holding()
+        await self._begin_freezing_log()
 
     def _record_voter(self) -> None:
         if self.status.is_voter and (postmaster := self._postgres.postmaster):
@@ -111,7 +112,7 @@ class Agent:
         self._end_exclusions(peers)
         own, excluded = self.status, self._get_exclusions(peers)
         if self._activity is None or self._activity.done():
-            return await self._begin_holding()
+            return await self._begin_freezing_log()
         # A log from before this protocol has a timeline and no promise.
         greatest_epoch = max(self._peers.greatest_epoch, (own.position or EMPTY).timeline)
         if greatest_epoch > own.epoch:
@@ -174,7 +175,7 @@ class Agent:
     async def _take_part_in_election(self, peers: list[Status]) -> None:
         own, excluded = self.status, self._get_exclusions(peers)
         if own.role == "standby":
-            await self._begin_holding()
+            await self._begin_freezing_log()
         elif rules.select_candidate(own, peers, excluded) != own.name:
             return
         elif own.position == EMPTY:  # The best log is empty, so the cluster is new.
@@ -187,7 +188,7 @@ class Agent:
     async def _promise(self, epoch: int, **changes: object) -> None:
         await self._leave_epoch()
         if self.status.role in ("primary", "standby"):
-            await self._begin_holding()
+            await self._begin_freezing_log()
         elif self.status.position is not None:
             self._update(role="waiting")
         await asyncio.to_thread(self._disk.write_epoch, epoch)
@@ -211,7 +212,7 @@ class Agent:
         is_stalled = self._detector.is_replay_stalled()
         if own.role == "standby":
             if is_stalled:
-                await self._begin_holding()
+                await self._begin_freezing_log()
         elif (
             own.position
             and not is_stalled
@@ -242,11 +243,11 @@ class Agent:
             raise
         self._wakeup.set()
 
-    async def _begin_holding(self) -> None:
+    async def _begin_freezing_log(self) -> None:
         self._detector.is_caught_up = False
-        await self._begin(self._hold(), role="starting")
+        await self._begin(self._freeze_log(), role="starting")
 
-    async def _hold(self) -> None:
+    async def _freeze_log(self) -> None:
         """Keep the log unchanged, and publish its position."""
         while True:
             try:
@@ -278,7 +279,7 @@ class Agent:
             self._update(problem=str(error))
             await asyncio.sleep(_CLONE_RETRY_INTERVAL_S)
         else:
-            # The old log must not grow again, since the next `_hold` replaces it.
+            # The old log must not grow again, since the next `_freeze_log` replaces it.
             self._update(position=None, role="starting")
             await _cancel_task(self._activity)
             self._wakeup.set()

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterable, Mapping
 import msgspec
 
 from hitless.node.releases import ReleaseStore, StagedRelease
-from hitless.node.supervision.holding import HolderClient
+from hitless.node.supervision.holder_client import HolderClient
 from hitless.node.supervision.launching import launch_together
 from hitless.node.supervision.process import (
     ProcessRecord,

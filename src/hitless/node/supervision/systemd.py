@@ -285,7 +285,7 @@ class SystemdSupervisor:
     async def _change_state(self, release: StagedRelease, verb: str) -> None:
         """A stop ends in SIGKILL after `stop_timeout_s`, whatever the unit's own timeout is."""
 
-        async def kill_when_late(invocation_id: str) -> None:
+        async def kill_after_stop_timeout(invocation_id: str) -> None:
             await asyncio.sleep(self.release.components[self._name].stop_timeout_s)
             with contextlib.suppress(ServiceError):
                 unit = await self._query_properties("ActiveState,InvocationID,KillMode")
@@ -293,7 +293,7 @@ class SystemdSupervisor:
                     whom = "main" if unit["KillMode"] in ("process", "none") else "all"
                     await self._run_systemctl(release, "kill", "-sKILL", f"--kill-whom={whom}")
 
-        watchdog = asyncio.create_task(kill_when_late(self._invocation_id))
+        watchdog = asyncio.create_task(kill_after_stop_timeout(self._invocation_id))
         try:
             await self._run_systemctl(release, verb)
         finally:

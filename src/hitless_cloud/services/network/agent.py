@@ -253,7 +253,7 @@ class NetworkAgent(AgentBase, abc.ABC):
     def _install_guard(self) -> None:
         """A failure is reported and retried, and delays no rule."""
         try:
-            self._generation.commit_beside(self.build_guard(self._generation.prefix))
+            self._generation.commit_without_audit(self.build_guard(self._generation.prefix))
         except OSError as error:
             problem = f"a deletion of table {TABLE} would leave this node unfiltered: {error}"
             if problem != self._guard_problem:

@@ -210,7 +210,7 @@ class Generation:
     def activate(self) -> None:
         """Compare, then direct all packets to this generation in one transaction."""
         self.verify()
-        self.commit_beside(build_commands(Ruleset(), self._base))
+        self.commit_without_audit(build_commands(Ruleset(), self._base))
         self.active = True
         self._reader.record_expressions(self._base.chains)
 
@@ -218,7 +218,7 @@ class Generation:
         """Delete the generations of exited processes. An idle successor keeps its own."""
         self.verify()
         for prefix in list(filter(_is_abandoned, self._others)):
-            self.commit_beside(build_commands(self._others.pop(prefix), Ruleset()))
+            self.commit_without_audit(build_commands(self._others.pop(prefix), Ruleset()))
 
     def delete_unused(self) -> None:
         """Delete the inactive generations of exited processes, which slow every transaction."""
@@ -229,7 +229,7 @@ class Generation:
                 with contextlib.suppress(NftablesError):  # Another agent has deleted it.
                     self._commit(build_commands(objects, Ruleset()))
 
-    def commit_beside(self, commands: list[str]) -> None:
+    def commit_without_audit(self, commands: list[str]) -> None:
         """Commit `commands`, which change no loaded object and so need no further comparison."""
         self._commit(commands)
         if self._verified_commit_count is not None:

@@ -34,7 +34,7 @@ class GuestSets:
         installed_sets = self._netlink.list_sets(TABLE_ID)
         self._unused_sets = replies.list_unused_sets(installed_sets, ports)
         if commands := replies.build_set_commands(installed_sets, ports):
-            generation.commit_beside(commands)
+            generation.commit_without_audit(commands)
         marked = {
             address
             for address, port in ports.items()
@@ -47,7 +47,7 @@ class GuestSets:
             if any(map(replies.covers_ephemeral_port, port.rules))
         }
         if commands := replies.build_marker_commands(self.server_addresses - marked):
-            generation.commit_beside(commands)
+            generation.commit_without_audit(commands)
             for address in self.server_addresses - marked:  # Before any rule admits a connection.
                 self._saved_flows.save(ports[address])
 
@@ -76,7 +76,9 @@ class GuestSets:
         commands += replies.build_complete_commands(unstarted_addresses)
         if commands := replies.build_flush_commands(inherited) + commands:
             installed_sets = self._netlink.list_sets(TABLE_ID)
-            generation.commit_beside(replies.build_set_commands(installed_sets, ports) + commands)
+            generation.commit_without_audit(
+                replies.build_set_commands(installed_sets, ports) + commands
+            )
         return bool(inherited)
 
     def delete_unused_sets(
@@ -86,7 +88,7 @@ class GuestSets:
             self._unused_sets = replies.list_unused_sets(self._netlink.list_sets(TABLE_ID), ports)
         for name in list(self._unused_sets):
             with contextlib.suppress(NftablesError):  # Another generation still refers to it.
-                generation.commit_beside([f"delete set {TABLE} {name}"])
+                generation.commit_without_audit([f"delete set {TABLE} {name}"])
                 self._unused_sets.remove(name)
 
     def save_flows(self, port: Port) -> None:
@@ -95,7 +97,7 @@ class GuestSets:
             with contextlib.suppress(FileNotFoundError):  # `create_sets` follows.
                 self._saved_flows.restore(port)
 
-    async def save_flows_slowly(self, port: Port) -> None:
+    async def save_flows_throttled(self, port: Port) -> None:
         started_at = time.thread_time()
         self.save_flows(port)
         await asyncio.sleep(_SAVE_IDLE_RATIO * (time.thread_time() - started_at))

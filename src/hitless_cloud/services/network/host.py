@@ -136,7 +136,7 @@ class HostNetworkAgent(NetworkAgent):
             self._sets.create_sets(generation, self._ports)
         prefixes = generation.list_other_prefixes()
         if self._ports and not replies.is_filter_recording(self.nftables.netlink, prefixes):
-            generation.commit_beside(replies.build_incomplete_commands(self._ports))
+            generation.commit_without_audit(replies.build_incomplete_commands(self._ports))
 
     def delete_unused_sets(self, generation: Generation, *, reread: bool) -> None:
         self._sets.delete_unused_sets(generation, self._ports, reread=reread)
@@ -260,7 +260,7 @@ class HostNetworkAgent(NetworkAgent):
             if address in previous and previous[address].incoming and not port.incoming
         ]
         if arrived and generation.active:
-            generation.commit_beside(replies.build_untracked_commands(arrived))
+            generation.commit_without_audit(replies.build_untracked_commands(arrived))
         self._ports_in_sets = dict(self._ports)
         return is_emptied
 
@@ -286,7 +286,7 @@ class HostNetworkAgent(NetworkAgent):
         await asyncio.sleep(SAVE_INTERVAL_S)
         for address in list(self._sets.server_addresses):
             if port := (self._ports_in_sets or {}).get(address):
-                await self._sets.save_flows_slowly(port)
+                await self._sets.save_flows_throttled(port)
 
     async def _find_problems(self) -> list[str]:
         problems = [self._describe_isolation()] if await is_isolated(self.gateways) else []
