@@ -122,17 +122,19 @@ async def print_busiest_statements(database, task):
 
 async def measure_phase(lab, database, operation):
     """Return the phase's start and end, and its figures. CPU time omits exited processes."""
-    before, started_at, unreachable_count = read_cpu_times_s(lab), time.monotonic(), 0
+    before, started_at, unreachable_counts = read_cpu_times_s(lab), time.monotonic(), {}
     task = asyncio.create_task(operation)
     sampler = asyncio.create_task(print_busiest_statements(database, task))
     while not task.done():
         with contextlib.suppress(ConnectionError):
-            unreachable_count = max(unreachable_count, await database.fetch_value(UNREACHABLE_SQL))
+            if count := await database.fetch_value(UNREACHABLE_SQL):
+                unreachable_counts[str(round(time.monotonic() - started_at))] = count
         await asyncio.wait([task], timeout=1)
     await sampler
     ended_at = time.monotonic()
     figures = task.result() | {
-        "max_unreachable_host_count": unreachable_count,
+        "max_unreachable_host_count": max(unreachable_counts.values(), default=0),
+        "unreachable_by_second": dict(list(unreachable_counts.items())[:8]),
         "control_cores": compute_cores(lab, before, ended_at - started_at),
     }
     return started_at, ended_at, figures

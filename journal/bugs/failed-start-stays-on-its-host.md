@@ -28,9 +28,8 @@ about every 16 s, and reads `pending` in between. A silent storage link adds up 
 the hypervisor in the same way before it reports any guest that it does not find, and marks that report `absent`. For a `pending` row
 the conductor takes it for the second step. A conductor of 0.2.0 acknowledges and ignores `not-started`, so the agent repeats it every 5 s.
 
-**Open.** An agent of 0.2.0 or 0.1.0 sends no marker, so a rollback that falls between the two steps (two round trips to a conductor)
-still ends the server. Taking its `exited` for `not-started` would run a guest twice that had launched and exited.
-`test_rollback_of_an_agent_that_gives_a_guest_back_loses_no_server` is expected to fail.
+**Closed with 0.3.0.** An agent of 0.2.0 or 0.1.0 sends no marker, so a rollback to one between the two steps ended the server. Those are no longer a rollback's
+target. Taking their `exited` for `not-started` would have run a guest twice that had launched and exited.
 
 **Tests.** `test_guest_that_its_host_does_not_start_moves_to_another` and its neighbours in
 `tests/control/test_tenant_limits.py`, and `test_guest_that_does_not_start_is_given_back` in

@@ -58,13 +58,10 @@ had; it now returns to that server.
 - A held server started a second time beside a host whose compute agent was stopped (core3/04), because any reachable member made that host
   count as an older one. Now each of its components must be reachable.
 
-**Open.** Beside a reachable host of 0.2.0 or 0.1.0, a server that was `starting` still starts after 15 s, although it may have moved there. Its export's lock
-helps only once the guest has used the volume. Holding it was tried, and blocked the drain for the upgrade that lets that host report.
-For the same reason, a guest that has moved there reads `exited` after 15 s, until that host is upgraded; the guests of its lost creates have no saved
-spec, and stay unlisted. `test_older_host_holds_a_starting_guest_that_it_may_run` and `test_guest_that_an_older_host_may_run_does_not_read_exited` are
-expected to fail.
+**Fourth fix, in 0.3.0.** Beside a reachable host of 0.2.0 or 0.1.0, which never reports, a held server started after 15 s and a moved one read `exited`. Those hosts are no
+longer supported, so the 15 s are gone: both wait until every host has reported or is removed.
 
-If the control services restart with the restored database, as from snapshots of whole machines, and
+**Open.** If the control services restart with the restored database, as from snapshots of whole machines, and
 no agent's revision has changed since the copy, nothing remembers the loss. The database is then byte for byte
 what a power loss at the time of the copy would have left, so no test on the control nodes can tell the two apart.
 Raising all revisions after every full restart would, but a checker of A1 counts each revision as one write.

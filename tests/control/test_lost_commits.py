@@ -292,19 +292,6 @@ async def test_restore_of_whole_control_nodes_repeats_no_revision(manual_checks,
         assert later["revision"] > lost_revision
 
 
-async def test_starting_guest_does_not_wait_for_a_reachable_older_host(cloud, host, monkeypatch):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
-    guest_id = (await cloud.create_server())["id"]
-    for _ in ("placed", "routed"):
-        await cloud.schedule_guests()
-    await save_tables(cloud)
-
-    await lose_commits(cloud, monkeypatch)
-
-    await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
-    assert list(await get_guests(host)) == [guest_id]
-
-
 async def test_rules_get_no_revision_before_the_rebase(manual_checks, cloud):
     path = f"/v1/servers/{(await cloud.create_server())['id']}/rules"
     await save_tables(cloud)
@@ -355,7 +342,6 @@ async def get_checked_status(cloud, server_id):
 # The hypervisor's own report has no migration, or the one of which it was the source.
 @pytest.mark.parametrize("kind", ["absent", None, "migration"])
 async def test_guest_whose_migration_was_lost_does_not_read_exited(cloud, host, monkeypatch, kind):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
     spec, other = await report_absent_guest(cloud, host, monkeypatch, kind)
 
     statuses = [await get_checked_status(cloud, spec.guest_id)]
@@ -369,15 +355,10 @@ async def test_guest_whose_migration_was_lost_does_not_read_exited(cloud, host, 
     assert (await cloud.get_placement(spec.guest_id))["host"] == "host-1"
 
 
-@pytest.mark.parametrize("is_host_older", [False, True])
-async def test_absent_guest_exits_once_no_other_host_has_it(
-    cloud, host, monkeypatch, is_host_older
-):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0 if is_host_older else 3600)
+async def test_absent_guest_exits_once_no_other_host_has_it(cloud, host, monkeypatch):
     spec, other = await report_absent_guest(cloud, host, monkeypatch)
 
-    if not is_host_older:
-        await report_volume_usage(other)
+    await report_volume_usage(other)
 
     sql = "SELECT state = 'exited' FROM guests WHERE id = $1"
     await wait_until(lambda: cloud.database.fetch_value(sql, spec.guest_id))
@@ -468,14 +449,13 @@ async def test_no_host_takes_a_running_guest_from_a_reachable_one(cloud, host, m
 
 
 async def hold_starting_guest(cloud, host, monkeypatch):
-    """Return whether it is held after the timeout for `host-1`, which does not report."""
+    """Return whether it is held for `host-1`, which does not report."""
     await cloud.create_server(host="host-0")
     for _ in ("placed", "routed"):
         await cloud.schedule_guests()
     await save_tables(cloud)
     await lose_commits(cloud, monkeypatch)
     await report_volume_usage(host)
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
     await cloud.api.history.check_history()
     return not await get_guests(host)
 
@@ -490,20 +470,17 @@ async def test_host_with_a_stopped_agent_holds_a_starting_guest(cloud, host, mon
     assert await hold_starting_guest(cloud, host, monkeypatch)
 
 
-@mark_known_issue("lost-commits-reuse-revisions", strict=False)
-async def test_older_host_holds_a_starting_guest_that_it_may_run(cloud, host, monkeypatch):
+async def test_unreported_host_holds_a_starting_guest_that_it_may_run(cloud, host, monkeypatch):
     await cloud.add_node("host-1")
 
     is_held = await hold_starting_guest(cloud, host, monkeypatch)
 
-    with expect_known_issue():
-        assert is_held
+    assert is_held
 
 
 async def test_exit_of_a_guest_that_is_newer_than_the_loss_is_not_deferred(
     cloud, host, monkeypatch
 ):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
     await report_absent_guest(cloud, host, monkeypatch)
     guest_id = await cloud.run_server(host)
 
@@ -515,7 +492,6 @@ async def test_exit_of_a_guest_that_is_newer_than_the_loss_is_not_deferred(
 async def test_deferred_exit_does_not_end_a_guest_that_returns_to_its_host(
     cloud, host, monkeypatch
 ):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
     spec, other = await report_absent_guest(cloud, host, monkeypatch)
 
     for name in "host-1", "host-0":  # As two migrations do.
@@ -526,15 +502,12 @@ async def test_deferred_exit_does_not_end_a_guest_that_returns_to_its_host(
     assert await get_checked_status(cloud, spec.guest_id) == "running"
 
 
-@mark_known_issue("lost-commits-reuse-revisions", strict=False)
-async def test_guest_that_an_older_host_may_run_does_not_read_exited(cloud, host, monkeypatch):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
+async def test_guest_that_an_unreported_host_may_run_does_not_read_exited(cloud, host, monkeypatch):
     spec, _ = await report_absent_guest(cloud, host, monkeypatch)
 
     status = await get_checked_status(cloud, spec.guest_id)
 
-    with expect_known_issue():
-        assert status == "running"
+    assert status == "running"
 
 
 async def test_second_recovery_does_not_return_to_the_addresses_that_the_first_lost(
@@ -552,7 +525,6 @@ async def test_second_recovery_does_not_return_to_the_addresses_that_the_first_l
 async def test_restored_reservation_does_not_keep_a_guest_from_its_host(
     cloud, host, monkeypatch, is_started
 ):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
     spec, other = await report_absent_guest(cloud, host, monkeypatch)
     moves = [Move("move", spec.guest_id, "host-0", "host-1")]
     assert await cloud.run_operation(reservations.reserve, moves, cordon=None, owner="test")
@@ -625,10 +597,9 @@ async def test_guest_whose_lost_migration_has_switched_moves_to_its_destination(
     spec = (await get_guests(host))[guest_id]
     await save_tables(cloud)
     await lose_commits(cloud, monkeypatch)
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 0)
     await report_volume_usage(host)
 
-    await report_guest(host, guest_id, "departed")  # `other` may have an older agent.
+    await report_guest(host, guest_id, "departed")  # `other` has not reported yet.
     assert await get_checked_status(cloud, guest_id) == "running"
     await report_volume_usage(other, spec.volume.volume_id)
     await report_unlisted_guest(other, spec)
@@ -644,7 +615,6 @@ async def test_guest_whose_lost_migration_has_switched_moves_to_its_destination(
 
 
 async def test_migration_cancels_the_exit_that_its_source_has_reported(cloud, host, monkeypatch):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
     monkeypatch.setattr(history.HistoryMonitor, "_confirm_exits", mock.AsyncMock())
     spec, other = await report_absent_guest(cloud, host, monkeypatch)
     moves = [Move("move", spec.guest_id, "host-0", "host-1")]
@@ -667,7 +637,7 @@ async def test_guest_that_leaves_and_returns_during_a_recovery_does_not_exit(
     await report_guest(host, guest_id, "exited")
     other = await cloud.add_node("host-1")
 
-    for name in "host-1", "host-0":  # As an older conductor records two migrations.
+    for name in "host-1", "host-0":  # As two migrations do.
         await cloud.database.execute("UPDATE guests SET host = $1", name)
         await cloud.api.history.check_history()
     for link in host, other:
@@ -679,7 +649,6 @@ async def test_guest_that_leaves_and_returns_during_a_recovery_does_not_exit(
 
 
 async def test_exit_that_a_hypervisor_has_seen_is_not_deferred(cloud, host, monkeypatch):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
 
     spec, _ = await report_absent_guest(cloud, host, monkeypatch, "ended")
 
@@ -688,7 +657,6 @@ async def test_exit_that_a_hypervisor_has_seen_is_not_deferred(cloud, host, monk
 
 @mark_known_issue("deferred-exit-blocks-drain")
 async def test_guest_that_its_host_has_lost_blocks_no_drain(cloud, host, monkeypatch):
-    monkeypatch.setattr(history, "REPORT_TIMEOUT_S", 3600)
     await report_absent_guest(cloud, host, monkeypatch)
 
     described = await cloud.run_operation(operations.get_host, "host-0")

@@ -69,15 +69,11 @@ async def test_quota_returns_with_time(manual_synchronization, cloud, clock_step
     assert statuses == [429, 429, 200]
 
 
-async def test_refusals_count_and_survive_the_restore_of_an_older_dump(
-    manual_synchronization, cloud, monkeypatch
-):
+async def test_refusals_count(manual_synchronization, cloud, monkeypatch):
     monkeypatch.setattr(response_quota, "BURST_BYTES", response_quota.ROW_OVERHEAD_BYTES)
     monkeypatch.setattr(response_quota, "BYTES_PER_S", 0)
-    await cloud.database.execute("DROP TABLE response_usage")
     assert (await cloud.client.delete(f"/v1/volumes/{uuid.uuid4()}")).status_code == 404
 
-    for _ in ("creates the table", "adds the count"):
-        await cloud.api._quota.synchronize_usage()
+    await cloud.api._quota.synchronize_usage()
 
     assert cloud.api._quota.is_exhausted("alice")

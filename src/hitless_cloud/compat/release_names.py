@@ -11,14 +11,12 @@ from hitless.database.client import Connection
 from hitless.protocol.configuration import Name
 from hitless_cloud.compat import cap
 
-CREATE_TABLE_SQL = """CREATE TABLE IF NOT EXISTS release_names (
-    field text PRIMARY KEY, format_version integer NOT NULL, release text NOT NULL)"""
 _FIELDS = ("cap", "floor", "contracted")
-# A row counts only while its format version is current: hitless 0.1.0 does not update it.
+# A row counts only while its format version is current.
 _NAME_SQL = """coalesce((SELECT release FROM release_names
     WHERE field = '{0}' AND format_version = {0}), {0}::text) AS {0}"""
 NAMES_SQL = f"SELECT {', '.join(map(_NAME_SQL.format, _FIELDS))} FROM version_state"
-# An incarnation is NODE:RANDOM:RELEASE, or NODE:RANDOM from a node agent of hitless 0.1.0.
+# An incarnation is NODE:RANDOM:RELEASE, or NODE:RANDOM if a node agent of hitless 0.1.0 started it.
 MEMBER_RELEASE_SQL = "coalesce(nullif(split_part(incarnation, ':', 3), ''), release::text)"
 _OTHER_MEMBERS_SQL = (
     f"SELECT node, component FROM members WHERE {MEMBER_RELEASE_SQL} <> $1 ORDER BY 1, 2"
@@ -33,7 +31,7 @@ def format_initial_names(release: str) -> list[str]:
         msgspec.convert(release, Name)  # It becomes an SQL literal.
     except msgspec.ValidationError as error:
         raise ValueError(f"name={release!r} is not a release's name: {error}") from None
-    return [CREATE_TABLE_SQL, *(_RECORD_SQL.format(field, f"'{release}'") for field in _FIELDS)]
+    return [_RECORD_SQL.format(field, f"'{release}'") for field in _FIELDS]
 
 
 async def move_cap(connection: Connection, release: str) -> None:

@@ -129,8 +129,7 @@ class BuiltinDriver:
         async with self._database.transaction(_TRANSACTION_TIMEOUT_S) as connection:
             # Waits for every effect in flight, each of which holds the lock shared.
             await connection.execute(
-                f"SELECT pg_advisory_xact_lock({_FENCE_LOCK}); {USE_TABLES_SQL};"
-                f" {release_names.CREATE_TABLE_SQL}"
+                f"SELECT pg_advisory_xact_lock({_FENCE_LOCK}); {USE_TABLES_SQL}"
             )
             await connection.execute("UPDATE leader_fence SET epoch = greatest(epoch, $1)", epoch)
             with _convert_stale_epoch():

@@ -25,6 +25,7 @@ _SHARED_PACKAGES = (
     *(f"hitless/{name}" for name in ("placement", "protocol", "database", "rpc", "linux")),
     *(f"hitless_cloud/{name}" for name in ("services", "compat", "linux")),
 )
+_CONTROL_TABLES_PATH = "v5/schema/expand_control_tables.sql"  # Every release uses these.
 _UNCHECKED_HASH_FLAGS = (0b01).to_bytes(4, "little")  # PEP 552.
 _WHOLE_BACKFILL_SQL = f"""PREPARE backfill(bigint, bigint) AS {{}};
 EXECUTE backfill(0, {2**63 - 1}); DEALLOCATE backfill"""
@@ -75,6 +76,7 @@ def get_initial_schema(number: int, name: str | None = None) -> str:
     statements = [
         (_PACKAGE_DIRECTORY / "compat/schema.sql").read_text(),
         f"INSERT INTO version_state (cap, floor, contracted) VALUES ({number}, {number}, {number})",
+        (_RELEASES_DIRECTORY / _CONTROL_TABLES_PATH).read_text(),
         *(format_initial_names(name) if name is not None else ()),
         (_RELEASES_DIRECTORY / "v1/schema/initial.sql").read_text(),
     ]
@@ -86,7 +88,7 @@ def get_initial_schema(number: int, name: str | None = None) -> str:
                 sql = _WHOLE_BACKFILL_SQL.format(sql.split(BATCH_SEPARATOR)[1])
             # A new table needs no long scan.
             statements.append(sql.replace(" NOT VALID;", ";").replace(" CONCURRENTLY ", " "))
-    return "\n;\n".join(statements)
+    return "\n;\n".join(dict.fromkeys(statements))  # The control tables come only once.
 
 
 def format_verification(number: int) -> str:

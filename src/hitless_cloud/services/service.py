@@ -136,10 +136,10 @@ class ControlBase(_ServiceBase):
 
     async def prepare(self) -> None:
         await retry_until_answered(self.database.warm_up)
-        await retry_until_answered(self.history.create_table)
         self.membership.start()
 
     async def register(self, *, sole: bool) -> None:
+        await retry_until_answered(self.history.initialize_history)
         await self.membership.register(sole=sole)
         self.tasks.spawn(self._exit_when_fenced())
         self.tasks.spawn(self.history.follow_history())

@@ -9,24 +9,14 @@ import collections
 import contextlib
 import logging
 
-import asyncpg
-
 from hitless.database.client import Database
 
 BURST_BYTES = 4 << 30
 BYTES_PER_S = 128 << 10  # In 24 hours, a tenant stores 14.5 GiB at most.
 ROW_OVERHEAD_BYTES = 300  # The hash, a UUID as the key, the row's header and two index entries.
 _SYNCHRONIZATION_INTERVAL_S = 1.0
-_TABLE_LOCK_KEY = 0x71756F7461  # "quota"
 _log = logging.getLogger(__name__)
 
-_CREATE_TABLE_SQL = f"""
-SELECT pg_advisory_xact_lock({_TABLE_LOCK_KEY});
-CREATE TABLE IF NOT EXISTS response_usage (
-    tenant text PRIMARY KEY,
-    byte_count float8 NOT NULL,
-    updated_at timestamptz NOT NULL
-)"""
 _LEVEL = (
     "greatest(0, u.byte_count - $1::float8 * greatest(0, extract(epoch FROM now() - u.updated_at)))"
 )
@@ -51,11 +41,6 @@ class ResponseQuota:
     def record_response(self, tenant: str, body: str) -> None:
         self._byte_counts[tenant] += len(body.encode()) + ROW_OVERHEAD_BYTES
 
-    async def create_table(self) -> None:
-        """The schemas of the releases are frozen, and this table belongs to none of them."""
-        async with self._database.transaction() as connection:
-            await connection.execute(_CREATE_TABLE_SQL)
-
     async def follow_usage(self) -> None:
         while True:
             await asyncio.sleep(_SYNCHRONIZATION_INTERVAL_S)
@@ -67,14 +52,10 @@ class ResponseQuota:
 
     async def synchronize_usage(self) -> None:
         """After an unknown outcome, the counts are added again."""
-        try:
-            if counts := self._byte_counts.copy():
-                arguments = list(counts), list(counts.values())
-                await self._database.execute(_ADD_USAGE_SQL, BYTES_PER_S, *arguments)
-                self._byte_counts -= counts
-            rows = await self._database.fetch(_EXHAUSTED_SQL, BYTES_PER_S, BURST_BYTES)
-        except asyncpg.UndefinedTableError:  # After the restore of an older dump.
-            await self.create_table()
-            return
+        if counts := self._byte_counts.copy():
+            arguments = list(counts), list(counts.values())
+            await self._database.execute(_ADD_USAGE_SQL, BYTES_PER_S, *arguments)
+            self._byte_counts -= counts
+        rows = await self._database.fetch(_EXHAUSTED_SQL, BYTES_PER_S, BURST_BYTES)
         self._exhausted_tenants = {tenant for tenant, _ in rows}
         self._byte_counts.update({tenant: 0 for tenant, is_ahead in rows if is_ahead})

@@ -9,7 +9,6 @@ from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.http_server import HttpServer
 from hitless.rpc.tls import create_https_context
-from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.api import administration, groups, volumes
 from hitless_cloud.services.api.application import Application
 from hitless_cloud.services.api.draining import DrainMonitor
@@ -49,7 +48,6 @@ class Api(ControlBase):
 
     async def prepare(self) -> None:
         await super().prepare()
-        await retry_until_answered(self._quota.create_table)
         self.tasks.spawn(self._access.refresh_tokens())
         await self.membership.state_known.wait()
         with contextlib.suppress(ConnectionError):

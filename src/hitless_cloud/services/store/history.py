@@ -11,10 +11,7 @@ import asyncio
 import contextlib
 import ipaddress
 import logging
-import math
 import time
-
-import asyncpg
 
 from hitless.database.client import Connection, Database
 from hitless.database.timeline import FORCED_TIMELINE_STEP, TIMELINE_SQL
@@ -29,11 +26,7 @@ from hitless_cloud.services.store.transactions import change_ledger
 CHECK_INTERVAL_S = 1.0
 RECOVERY_S = 10.0  # While every host is reachable.
 MAX_RECOVERY_S = 60.0
-REPORT_TIMEOUT_S = (
-    15.0  # A reachable host that sends no VolumeUsage for so long has an older agent.
-)
 _REBASE_TIMEOUT_S = 60.0
-_HISTORY_LOCK_KEY = 0x6869_7374  # "hist"
 _log = logging.getLogger(__name__)
 
 # A logical restore changes the identity. A physical one shows only in the counters.
@@ -43,25 +36,12 @@ _IDENTITY = """coalesce(
     (SELECT set_config('hitless.system_identifier', system_identifier::text, false)
      FROM pg_control_system())
 ) || '/' || 'routes'::regclass::oid"""
-_CREATE_TABLE_SQL = f"""
-SELECT pg_advisory_xact_lock({_HISTORY_LOCK_KEY});
-CREATE TABLE IF NOT EXISTS database_history (
-    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
-    identity text NOT NULL,
-    timeline bigint NOT NULL,
-    base_revision bigint NOT NULL DEFAULT 0,  -- Of the last rebase.
-    is_recovering boolean NOT NULL DEFAULT false
-);
-INSERT INTO database_history (identity, timeline) SELECT {_IDENTITY}, {TIMELINE_SQL}
-WHERE NOT EXISTS (SELECT FROM database_history);
-CREATE TABLE IF NOT EXISTS history_clock (
-    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
-    tick bigint NOT NULL
-);
-INSERT INTO history_clock (tick) SELECT base_revision FROM database_history
-WHERE NOT EXISTS (SELECT FROM history_clock);
-{unverified_volumes.CREATE_TABLES_SQL};
-{unverified_exits.CREATE_TABLE_SQL}"""
+_INITIALIZE_SQL = f"""
+WITH history AS (
+    INSERT INTO database_history (identity, timeline) SELECT {_IDENTITY}, {TIMELINE_SQL}
+    WHERE NOT EXISTS (TABLE database_history) ON CONFLICT DO NOTHING)
+INSERT INTO history_clock (tick) SELECT coalesce((SELECT base_revision FROM database_history), 0)
+WHERE NOT EXISTS (TABLE history_clock) ON CONFLICT DO NOTHING"""
 
 # Each check commits a tick, so a restore of an earlier copy shows, whatever else it has lost.
 TICK_SQL = "(SELECT tick FROM history_clock)"
@@ -80,9 +60,7 @@ SELECT {_HAS_DIVERGED} AS has_diverged, timeline <> {TIMELINE_SQL} AS has_new_ti
         SELECT name FROM nodes WHERE role = 'host' AND NOT removed
         EXCEPT {unverified_volumes.RESPONSIVE_NODES_SQL}) END AS are_hosts_reachable,
     {unverified_volumes.HAS_VERIFIED_VOLUMES_SQL} AS has_verified_volumes,
-    {unverified_exits.HAS_VERIFIED_EXITS_SQL} AS has_verified_exits,
-    {unverified_volumes.WAITS_FOR_OLDER_HOSTS_SQL}
-        OR {unverified_exits.WAITS_FOR_OLDER_HOSTS_SQL} AS waits_for_older_hosts
+    {unverified_exits.HAS_VERIFIED_EXITS_SQL} AS has_verified_exits
 FROM database_history"""
 _SAVE_TIMELINE_SQL = (
     f"UPDATE database_history SET timeline = {TIMELINE_SQL} WHERE NOT {_HAS_DIVERGED}"
@@ -180,12 +158,10 @@ class HistoryMonitor:
         self._private_network = private_network
         self._base_revision = 0  # Of the recovery that the times below belong to.
         self._started_at = self._host_missed_at = 0.0
-        self._report_deadline = math.inf
 
-    async def create_table(self) -> None:
-        """The schemas of the releases are frozen, and these tables belong to none of them."""
-        async with self._database.transaction() as connection:
-            await connection.execute(_CREATE_TABLE_SQL)
+    async def initialize_history(self) -> None:
+        """Record the identity of a new cloud's database."""
+        await self._database.execute(_INITIALIZE_SQL)
 
     async def follow_history(self) -> None:
         while True:
@@ -197,11 +173,7 @@ class HistoryMonitor:
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def check_history(self) -> None:
-        try:
-            [status] = await self._database.fetch(_STATUS_SQL)
-        except asyncpg.UndefinedTableError:  # After the restore of an older dump.
-            await self.create_table()
-            return
+        [status] = await self._database.fetch(_STATUS_SQL)
         if status["has_diverged"]:
             await rebase_revisions(self._database, self._private_network, 0)
         elif status["has_new_timeline"]:
@@ -211,24 +183,15 @@ class HistoryMonitor:
         elif status["has_verified_volumes"]:
             await unverified_volumes.release_verified_volumes(self._database)
         if status["has_verified_exits"]:
-            await self._confirm_exits(ignores_reachable_hosts=False)
-        if status["waits_for_older_hosts"] and not status["is_recovering"]:
-            self._report_deadline = min(self._report_deadline, time.monotonic() + REPORT_TIMEOUT_S)
-            if time.monotonic() >= self._report_deadline:
-                await unverified_volumes.release_starting_volumes(self._database)
-                await self._confirm_exits(ignores_reachable_hosts=True)
-        else:
-            self._report_deadline = math.inf
+            await self._confirm_exits()
         await self._advance_tick()
 
-    async def _confirm_exits(self, *, ignores_reachable_hosts: bool) -> None:
+    async def _confirm_exits(self) -> None:
         async with self._database.transaction() as connection, change_ledger(connection) as change:
             if await connection.fetchval(f"SELECT {IS_RECOVERING_SQL}"):
-                await unverified_exits.discard_moved_exits(change)  # By an older conductor.
+                await unverified_exits.discard_moved_exits(change)
             else:
-                await unverified_exits.confirm_exits(
-                    change, ignores_reachable_hosts=ignores_reachable_hosts
-                )
+                await unverified_exits.confirm_exits(change)
 
     async def _advance_tick(self) -> None:
         seen_tick = self.seen_tick

@@ -23,7 +23,7 @@ from hitless_cloud.services.store.unverified_volumes import (
 _log = logging.getLogger(__name__)
 
 # Such a host, even a removed one, has not confirmed any of its guests since the lost commits.
-_SILENT_HOSTS_SQL = f"""
+_UNRESPONSIVE_HOSTS_SQL = f"""
 SELECT name FROM unverified_hosts WHERE volume_ids IS NULL EXCEPT {RESPONSIVE_NODES_SQL}"""
 # Once its volume is released, `lost` is final: the tenant may attach or delete that volume.
 _HAS_HELD_VOLUME_SQL = f"""EXISTS (
@@ -40,7 +40,7 @@ WHERE g.id = $1 AND previous.id = $1 AND NOT EXISTS (
 ) AND (
     g.state IN ('pending', 'exited') OR (g.id, g.host) IN (TABLE unverified_exits)
     OR (g.state = 'lost' AND {_HAS_HELD_VOLUME_SQL})
-    OR (g.state = 'running' AND g.host <> $2 AND g.host IN ({_SILENT_HOSTS_SQL}))
+    OR (g.state = 'running' AND g.host <> $2 AND g.host IN ({_UNRESPONSIVE_HOSTS_SQL}))
     OR (g.state = 'starting' AND (
         (SELECT is_recovering FROM database_history) OR {build_unverified_sql("g.volume_id")})))
 RETURNING previous.host, g.migration_id"""

@@ -11,12 +11,10 @@ from hitless_cloud.services.store.migrations import edit_migrations
 from hitless_cloud.services.store.transactions import LedgerChange
 from hitless_cloud.services.store.unverified_volumes import (
     REPORTED_VOLUME_IDS_SQL,
-    SILENT_HOSTS_SQL,
     UNREPORTED_HOSTS_SQL,
     build_unverified_sql,
 )
 
-CREATE_TABLE_SQL = "CREATE TABLE IF NOT EXISTS unverified_exits (id uuid PRIMARY KEY, host text)"
 _DEFER_SQL = """
 INSERT INTO unverified_exits
 SELECT id, host FROM guests JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
@@ -36,18 +34,13 @@ DELETE FROM unverified_exits e
 WHERE NOT EXISTS (SELECT FROM guests g WHERE (g.id, g.host) = (e.id, e.host))"""
 
 # Also selects the exit of a guest that has moved since, which is then only deleted.
-_EXITS = f"""unverified_exits e WHERE NOT EXISTS (
+_VERIFIED_EXITS = f"""unverified_exits e WHERE NOT EXISTS (
     SELECT FROM guests g
     WHERE (g.id, g.host) = (e.id, e.host) AND {build_unverified_sql("g.volume_id")}
-      AND (EXISTS ({{}}) OR g.volume_id = ANY ({REPORTED_VOLUME_IDS_SQL})))"""
-_VERIFIED_EXITS = _EXITS.format(UNREPORTED_HOSTS_SQL)
-# An older agent reports only after its upgrade, and an absent guest blocks a drain for that.
-_UNOPPOSED_EXITS = _EXITS.format(SILENT_HOSTS_SQL)
+      AND (EXISTS ({UNREPORTED_HOSTS_SQL}) OR g.volume_id = ANY ({REPORTED_VOLUME_IDS_SQL})))"""
 HAS_VERIFIED_EXITS_SQL = f"EXISTS (SELECT FROM {_VERIFIED_EXITS})"
-WAITS_FOR_OLDER_HOSTS_SQL = f"""CASE WHEN EXISTS (TABLE unverified_exits)
-    THEN EXISTS (SELECT FROM {_UNOPPOSED_EXITS}) END"""
-_CONFIRM_SQL = """
-WITH confirmed AS (DELETE FROM {} RETURNING id, host)
+_CONFIRM_SQL = f"""
+WITH confirmed AS (DELETE FROM {_VERIFIED_EXITS} RETURNING id, host)
 UPDATE guests g SET state = 'exited' FROM confirmed
 WHERE (g.id, g.host) = (confirmed.id, confirmed.host) AND state = 'running'
 RETURNING g.host, g.spare_host, g.migration_id"""
@@ -71,9 +64,8 @@ async def discard_moved_exits(change: LedgerChange) -> None:
     await change.connection.execute(_DISCARD_MOVED_SQL)
 
 
-async def confirm_exits(change: LedgerChange, *, ignores_reachable_hosts: bool = False) -> None:
-    exits_sql = _UNOPPOSED_EXITS if ignores_reachable_hosts else _VERIFIED_EXITS
-    await _end_guests(change, _CONFIRM_SQL.format(exits_sql))
+async def confirm_exits(change: LedgerChange) -> None:
+    await _end_guests(change, _CONFIRM_SQL)
 
 
 async def record_verified_exits(

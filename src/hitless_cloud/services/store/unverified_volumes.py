@@ -1,7 +1,7 @@
 """Holds the volumes that a guest of the lost commits may use, until every host has ruled it out.
 
-Such a volume is not deleted or attached, and its guest does not start. A host that is silent, or
-whose compute agent sends no `VolumeUsage`, holds all of them until it reports or is removed.
+Such a volume is not deleted or attached, and its guest does not start. A host that has sent no
+`VolumeUsage` holds all of them until it reports or is removed.
 """
 
 import uuid
@@ -9,13 +9,6 @@ import uuid
 from hitless.database.client import Database
 from hitless_cloud.services.messages import VolumeUsage
 from hitless_cloud.services.store.transactions import change_ledger
-
-CREATE_TABLES_SQL = """
-CREATE TABLE IF NOT EXISTS unverified_volumes (id uuid PRIMARY KEY);
-CREATE TABLE IF NOT EXISTS unverified_hosts (
-    name text PRIMARY KEY,
-    volume_ids uuid[]  -- Those of its unlisted guests. NULL until it has reported them.
-)"""
 
 # Even a volume that is deleted with its server is detached by the removal of its recorded host.
 HOLD_VOLUMES_SQL = """
@@ -29,22 +22,13 @@ UNREPORTED_HOSTS_SQL = f"SELECT name FROM {_HOSTS} AND volume_ids IS NULL"
 RESPONSIVE_NODES_SQL = """SELECT node FROM (
     SELECT node, bool_or(reachable) AS reachable FROM member_status GROUP BY node, component
 ) components GROUP BY node HAVING bool_and(reachable)"""
-SILENT_HOSTS_SQL = f"{UNREPORTED_HOSTS_SQL} EXCEPT {RESPONSIVE_NODES_SQL}"
 REPORTED_VOLUME_IDS_SQL = f"ARRAY(SELECT unnest(volume_ids) FROM {_HOSTS})"
 _VERIFIED_VOLUMES = f"""unverified_volumes WHERE NOT EXISTS ({UNREPORTED_HOSTS_SQL})
     AND id <> ALL ({REPORTED_VOLUME_IDS_SQL})"""
 HAS_VERIFIED_VOLUMES_SQL = f"EXISTS (SELECT FROM {_VERIFIED_VOLUMES})"
-_RELEASE_SQL = """
-WITH released AS (DELETE FROM {} RETURNING id)
+_RELEASE_SQL = f"""
+WITH released AS (DELETE FROM {_VERIFIED_VOLUMES} RETURNING id)
 SELECT DISTINCT host FROM guests WHERE state = 'starting' AND volume_id IN (TABLE released)"""
-
-# An older agent reports only after its upgrade, and a `starting` guest blocks a drain for that.
-# If such a guest has moved to that agent's host, only its export's lock protects the volume.
-_STARTING_VOLUMES = f"""unverified_volumes held
-WHERE EXISTS (SELECT FROM guests WHERE volume_id = held.id AND state = 'starting')
-  AND id <> ALL ({REPORTED_VOLUME_IDS_SQL}) AND NOT EXISTS ({SILENT_HOSTS_SQL})"""
-WAITS_FOR_OLDER_HOSTS_SQL = f"""CASE WHEN EXISTS (TABLE unverified_volumes)
-    THEN EXISTS (SELECT FROM {_STARTING_VOLUMES}) END"""
 
 # A report about an earlier revision says nothing about the guests that were lost since. The lock
 # rereads the base revision after a concurrent rebase.
@@ -68,14 +52,5 @@ async def record_volume_usage(database: Database, host: str, usage: VolumeUsage)
 
 
 async def release_verified_volumes(database: Database) -> None:
-    await _release_volumes(database, _VERIFIED_VOLUMES)
-
-
-async def release_starting_volumes(database: Database) -> None:
-    await _release_volumes(database, _STARTING_VOLUMES)
-
-
-async def _release_volumes(database: Database, volumes_sql: str) -> None:
-    sql = _RELEASE_SQL.format(volumes_sql)
     async with database.transaction() as connection, change_ledger(connection) as change:
-        change.notified_hosts.update(row["host"] for row in await connection.fetch(sql))
+        change.notified_hosts.update(row["host"] for row in await connection.fetch(_RELEASE_SQL))
