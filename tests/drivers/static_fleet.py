@@ -52,6 +52,7 @@ class StaticFleet:
             "inventory": str(self.inventory_path),
             "initial_release": "1",
         }
+        self.guest_commands = None
         self.agents = {}
         self.bundles = {}
         self.schema_table = MemorySchemaTable()  # Without an orchestrator.
@@ -100,7 +101,8 @@ class StaticFleet:
             {"name": name, "role": role, "agent_address": self.agents[name].config.listen}
             for name in names
         ]
-        self.inventory_path.write_bytes(msgspec.toml.encode({"nodes": nodes}))
+        guests = {"guests": self.guest_commands} if self.guest_commands else {}
+        self.inventory_path.write_bytes(msgspec.toml.encode({"nodes": nodes} | guests))
 
     def list_events(self, name):
         return (self.directory / name / "events").read_text().splitlines()

@@ -17,6 +17,7 @@ from tests.drivers.harnesses import (
     SimulatorHarness,
     change_manifest,
 )
+from tests.drivers.hypervisor_mock import Hypervisor
 from tests.drivers.nova_mock import NovaMock
 from tests.support.control_plane import ControlPlane
 
@@ -50,6 +51,9 @@ async def test_openstack_driver(name, database_config, tmp_path, monkeypatch):
 @pytest.mark.parametrize("name", conformance.list_checks(StaticDriver))
 async def test_static_driver(name, fleet):
     fleet.bundle = fleet.add_bundle("2", has_migrate=True, upgrades_from=["1"])
+    if name.partition(".")[0] in ("hosts", "migration"):
+        hypervisor = Hypervisor(fleet)
+        fleet.create_move, fleet.finish_migration = hypervisor.create_move, hypervisor.finish_move
     await conformance.run_check(name, fleet)
 
 
@@ -67,7 +71,7 @@ def test_simulated_driver(name):
 
 def test_checks_follow_the_capabilities():
     groups = {name.partition(".")[0] for name in conformance.list_checks(StaticDriver)}
-    assert groups == {"core", "members", "schema", "cordon", "hosts"}
+    assert groups == {"core", "members", "schema", "cordon", "hosts", "migration"}
 
 
 def return_constant(value):

@@ -66,18 +66,21 @@ async def run_command(
     on_start: Callable[[int], None] = lambda pid: None,
     *,
     buffers_in_memory: bool = False,
+    stdin: IO[bytes] | None = None,
+    stdout: IO[bytes] | None = None,
 ) -> StepOutcome:
     """Return the exit code, and the end of the output as `detail`.
 
-    `buffers_in_memory` is for a short output that a full disk must not lose.
+    `buffers_in_memory` is for a short output that a full disk must not lose. With `stdout`,
+    `detail` has only the error output.
     """
     with contextlib.ExitStack() as stack:
         try:
             output = stack.enter_context(_open_output(buffers_in_memory))
             process = await asyncio.create_subprocess_exec(
                 *command,
-                stdin=asyncio.subprocess.DEVNULL,
-                stdout=output,
+                stdin=stdin or asyncio.subprocess.DEVNULL,
+                stdout=stdout or output,
                 stderr=output,
                 env=os.environ | dict(environment or {}),
                 start_new_session=True,

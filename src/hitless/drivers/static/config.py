@@ -7,6 +7,7 @@ import httpx
 from msgspec import Meta
 
 from hitless.protocol.configuration import Name, Strict
+from hitless.protocol.manifest import Command, Seconds
 from hitless.rpc.peer import split_address
 
 
@@ -33,8 +34,21 @@ class InventoryNode(Strict, frozen=True):
     rack: str = ""
 
 
+class GuestCommands(Strict, frozen=True):
+    """They run on the leader. docs/static-guests.md has their requests and replies."""
+
+    roles: tuple[Name, ...]  # Of the nodes that have guests.
+    list: Command
+    start: Command
+    observe: Command
+    cancel: Command
+    timeout_s: Seconds = 20
+    max_age_s: Seconds = 30  # Of a listing that only plans depend on.
+
+
 class Inventory(Strict, frozen=True):
     nodes: tuple[InventoryNode, ...]
+    guests: GuestCommands | None = None
 
     def __post_init__(self) -> None:
         # Not in InventoryNode: the driver's state may hold an address that was once accepted.
@@ -44,3 +58,6 @@ class Inventory(Strict, frozen=True):
             counts = collections.Counter(getattr(node, key) for node in self.nodes)
             if repeated := sorted(value for value, count in counts.items() if count > 1):
                 raise ValueError(f"several nodes have {key}={repeated[0]!r}")
+        roles = {node.role for node in self.nodes}
+        if self.guests and (unknown := sorted(set(self.guests.roles) - roles)):
+            raise ValueError(f"guests.roles has {unknown[0]!r}, which is no node's role")

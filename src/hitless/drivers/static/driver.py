@@ -1,6 +1,7 @@
-"""A fleet of any services behind the driver protocol. Every node is a host without guests."""
+"""A fleet of any services behind the driver protocol. Every node is a host."""
 
-from collections.abc import Mapping
+import asyncio
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from hitless.database.client import Database
 from hitless.drivers.discovery import (
@@ -14,15 +15,21 @@ from hitless.drivers.static.commands import RoleCommands, find_command_problems
 from hitless.drivers.static.config import Inventory, StaticConfig
 from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.fleet import Fleet, describe_members
+from hitless.drivers.static.guests.commands import CommandRunner
+from hitless.drivers.static.guests.hosts import Hosts
+from hitless.drivers.static.guests.migrations import Migrations
+from hitless.drivers.static.guests.state import GuestState, GuestStore
 from hitless.drivers.static.health import HealthProbe, create_health_context
 from hitless.drivers.static.schema import StaticSchema
-from hitless.drivers.static.state import NodeRecord, RemovedNodes, State, StateStore
+from hitless.drivers.static.state import RemovedNodes, State, StateStore
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
     CloudVersion,
     Guarantees,
     Member,
+    Migration,
+    Move,
     Node,
     RemovedNode,
     SchemaProgress,
@@ -31,6 +38,8 @@ from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import SchemaStep
+
+_POLL_INTERVAL_S = 0.5  # Each poll runs a command for each running migration.
 
 
 def create_factory(table: DriverTable) -> DriverFactory:
@@ -63,6 +72,12 @@ class StaticDriver:
         self._cordons = Cordons(
             self._store, self._fleet, self._commands, context.list_operation_releases
         )
+        self._guest_store = GuestStore(self._database, "static_driver_guests", GuestState(1))
+        self._runner = CommandRunner()
+        self._hosts = Hosts(self._store, self._guest_store, self._runner)
+        self._migrations = Migrations(
+            self._guest_store, self._hosts, self._runner, lambda: self._store.state.nodes
+        )
         self._probe = HealthProbe(config) if config.health_url else None
         if self._probe:
             self.measure_api_latency = self._probe.measure_latency
@@ -71,6 +86,7 @@ class StaticDriver:
         await self._database.refresh_connections()
 
     async def close(self) -> None:
+        await self._hosts.tasks.cancel()
         if self._probe:
             await self._probe.close()
         await self._database.close()
@@ -78,7 +94,16 @@ class StaticDriver:
     async def fence(self, epoch: int) -> None:
         await self._store.fence(epoch)
         await self._removed_store.fence(epoch)
+        await self._guest_store.fence(epoch)
+        self._runner.epoch = epoch
+        await self._load_inventory()
+
+    async def _load_inventory(self) -> None:
         await self._fleet.list_nodes()
+        commands = self._fleet.get_guest_commands()
+        if commands and commands != self._guest_store.state.commands:
+            async with self._guest_store.edit() as state:
+                state.commands = commands
 
     async def list_nodes(self) -> list[Node]:
         nodes = await self._fleet.list_nodes()
@@ -122,13 +147,21 @@ class StaticDriver:
                     state.set_cordons(node, owners[node])
 
     async def restore_version(self, version: CloudVersion | None) -> None:
+        await self._migrations.abandon(lambda migration: migration.state == "reserved")
         if version:
             async with self._store.edit() as state:
                 state.version = version
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
-        roles = {node.role for node in await self._fleet.list_nodes()}
+        await self._load_inventory()
+        roles = {record.node.role for record in self._store.state.nodes.values()}
+        commands = self._guest_store.state.commands
         problems = list(find_command_problems(bundle.manifest))
+        problems += (
+            f"its role {role.name} needs runs_guests = true, since the inventory gives it guests"
+            for role in bundle.manifest.roles
+            if commands and role.name in commands.roles and not role.runs_guests
+        )
         if roles - {role.name for role in bundle.manifest.roles}:
             return problems  # The plan's blockers name those nodes, which are the likelier cause.
         if self._is_patch(bundle):
@@ -145,19 +178,37 @@ class StaticDriver:
 
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
         status = await self._fleet.get_status(node)
-        return [
+        blockers = [
             Blocker("step_failed", f"{node}/{item.component}", "has no serving process")
             for item in describe_members(status)
             if not item.reachable
         ] or await self._commands.run_checks(status)
+        if not blockers and self._hosts.has_guests(node):
+            try:
+                await self._hosts.load_listing(node)
+            except BlockedError as error:
+                return [Blocker("step_failed", node, item.detail) for item in error.blockers]
+        return blockers
 
     async def check_cloud(self) -> list[Blocker]:
-        blockers = await self._fleet.find_inventory_blockers()
+        blockers = await self._fleet.find_inventory_blockers() + await self._find_guest_blockers()
         # `health_url` may lead to a role's only node, whose uncordon must not wait for that URL.
         if self._probe is None or self._cordons.is_interrupting_role():
             return blockers
         failures = await self._probe.find_blockers()
         return blockers if self._cordons.is_interrupting_role() else blockers + failures
+
+    async def _find_guest_blockers(self) -> list[Blocker]:
+        """A cordoned host may be restarting, and one that is down is reported as a member."""
+        await self._load_inventory()
+        await self._hosts.update_listings(self._store.state.nodes)
+        failures = self._hosts.list_failures()
+        names = [name for name in sorted(failures) if not self.get_saved_cordons(name)]
+        return self._migrations.list_blockers() + [
+            Blocker("member_unreachable", name, failures[name])
+            for name in names
+            if name in self._fleet.reachable_nodes
+        ]
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         await self._schema.import_attempts()
@@ -174,8 +225,10 @@ class StaticDriver:
         raise BlockedError(Blocker("precondition_failed", f"{node}/{component}", detail))
 
     async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
+        described = self._hosts.describe_hosts([host]).get(host)
         await self._fleet.remove_node(host)
-        return []
+        await self._migrations.abandon(lambda m: host in (m.move.source, m.move.destination))
+        return [guest.guest_id for guest in described.guests] if described else []
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
         await self._prepare_schema_step()
@@ -195,30 +248,66 @@ class StaticDriver:
         return await self.get_host(node)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
+        if preferred is not None:
+            await self._change_preferred(lambda s: s | {node} if preferred else s - {node})
         await self._cordons.uncordon(node, owner)
+
+    async def set_preferred(self, hosts: Collection[str]) -> None:
+        await self._change_preferred(lambda _: set(hosts))
+
+    async def _change_preferred(self, change: Callable[[set[str]], set[str]]) -> None:
+        if self._guest_store.state.commands:
+            async with self._guest_store.edit() as state:
+                state.preferred = change(state.preferred)
 
     async def prepare_reboot(self, node: str) -> None:
         """`cordon` has already waited for ROLE.drain."""
+        await self._load_inventory()
+        if self._hosts.has_guests(node):
+            await self._hosts.load_listing(node)
+            host = self._hosts.describe_hosts([node])[node]
+            if guests := host.guests + host.incoming:
+                detail = f"still has {len(guests)} guests, such as {guests[0].guest_id}"
+                raise BlockedError(Blocker("step_failed", node, detail))
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
-        await self._fleet.list_nodes()
-        records = self._store.state.nodes
-        return dict.fromkeys(known_revisions.keys() - records.keys()) | {
-            name: _describe_host(record)
-            for name, record in records.items()
-            if record.revision != known_revisions.get(name)
+        await self._load_inventory()
+        await self._hosts.update_listings(self._store.state.nodes)
+        hosts = self._hosts.describe_hosts(self._store.state.nodes)
+        return dict.fromkeys(known_revisions.keys() - hosts.keys()) | {
+            name: host for name, host in hosts.items() if host.revision != known_revisions.get(name)
         }
 
     async def get_host(self, name: str) -> Host | None:
         if name not in self._store.state.nodes:
-            await self._fleet.list_nodes()
-        record = self._store.state.nodes.get(name)
-        return _describe_host(record) if record else None
+            await self._load_inventory()
+        await self._hosts.update_listings([name], is_urgent=True)
+        return self._hosts.describe_hosts([name]).get(name)
 
+    async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
+        if not await self._migrations.reserve(moves, cordon):
+            return False
+        if cordon is not None:
+            try:
+                await self._cordons.cordon(cordon, owner)
+            except BlockedError:
+                await self._migrations.abandon(lambda m: m.state == "reserved" and m.move in moves)
+                raise
+        return True
 
-def _describe_host(record: NodeRecord) -> Host:
-    node = record.node
-    return Host(node.name, node.rack, node.role, 0, 0, record.cordons, revision=record.revision)
+    async def start_migration(
+        self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
+    ) -> None:
+        await self._migrations.start(migration_id, link_mib_per_s, max_throttle_ratio)
+
+    async def cancel_migration(self, migration_id: str) -> None:
+        await self._migrations.cancel(migration_id)
+
+    async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
+        return await self._migrations.list_migrations(migration_ids)
+
+    async def wait_for_change(self, timeout_s: float) -> None:
+        await asyncio.sleep(min(timeout_s, _POLL_INTERVAL_S))
 
 
 def _find_stragglers(members: list[Member], release: str) -> list[Blocker]:

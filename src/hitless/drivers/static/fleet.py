@@ -9,7 +9,7 @@ import os
 from collections.abc import Collection
 
 from hitless.drivers.state import DocumentStore
-from hitless.drivers.static.config import Inventory, InventoryNode
+from hitless.drivers.static.config import GuestCommands, Inventory, InventoryNode
 from hitless.drivers.static.schema import StaticSchema
 from hitless.drivers.static.state import RemovedNodes, StateStore
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
@@ -30,6 +30,7 @@ class Fleet:
         nodes: NodeApi,
         schema: StaticSchema,
     ) -> None:
+        self.reachable_nodes: set[str] = set()  # Their agents answered the latest request.
         self._schema = schema
         self._path = inventory_path
         self._store = store
@@ -54,6 +55,10 @@ class Fleet:
                     if is_new and (owners := self._removed_store.state.cordons.get(node.name)):
                         state.set_cordons(node.name, set(owners))
         return [record.node for _, record in sorted(self._store.state.nodes.items())]
+
+    def get_guest_commands(self) -> GuestCommands | None:
+        """As of the latest `list_nodes`."""
+        return self._inventory.guests
 
     async def get_status(self, node: str) -> NodeStatus:
         status = await self._request_status(node)
@@ -133,7 +138,12 @@ class Fleet:
             self._inventory_error = str(error)
 
     async def _request_status(self, node: str) -> NodeStatus:
-        status = self._latest_statuses[node] = await self._nodes.get_status(node)
+        try:
+            status = self._latest_statuses[node] = await self._nodes.get_status(node)
+        except NodeUnreachableError:
+            self.reachable_nodes.discard(node)
+            raise
+        self.reachable_nodes.add(node)
         return status
 
     async def _save_releases(self) -> None:

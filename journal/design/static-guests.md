@@ -1,0 +1,21 @@
+# Guests in the static driver
+
+## The problem
+
+The static driver saw no guests, so an operator with libvirt or Proxmox got no drain planner without writing a driver: a dozen methods, durable
+reservations and fencing. Only four things differ between hypervisors: listing, starting, observing and cancelling.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where do the commands run? | On the leader | On the node, from the manifest: a step there takes no argument, keeps only the last 4,000 bytes of its output, costs two syncs, and waits for the node's other steps. A cancellation would also need the source's agent. |
+| How do they get names? | JSON on the standard input | Placeholders in arguments: a guest named `--help` becomes an option, and most wrappers are shell scripts. |
+| Who decides the outcome? | The listings of both hosts | `observe`: the command would have to remember migration IDs, and a wrong "completed" would hide a guest from the drain. |
+| Is `start` repeated after a takeover? | No. It aborts after one command timeout, and the planner reserves again. | A repeat needs an idempotent command. |
+| How fresh is a listing? | Fresh for a reservation, a reboot and a gate; up to 30 s old otherwise | Always fresh: the planner reads all hosts twice a second, which would be one process for each host each time. |
+
+## Limits
+
+Nothing was run against a real hypervisor. Each running migration costs two processes a second, and each reservation, start and end rewrites
+one document with the last 200 migrations. A command that stays running and answers many requests would remove the first cost.
