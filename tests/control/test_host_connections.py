@@ -222,7 +222,7 @@ async def test_neighbours_of_a_failed_relay_stay_reachable_and_return(
     await asyncio.sleep(1.2)
     failed = host.links["compute_agent"]
     if fault == "stall":
-        monkeypatch.setattr(failed._remote.relay, "_answer_heartbeat", lambda *_: asyncio.Future())
+        monkeypatch.setattr(failed._remote.relay, "_answer_heartbeat", lambda *_: None)
         failed._remote.relay._listener.stop_accepting()
         await failed._tasks.cancel()
     elif fault == "exit":

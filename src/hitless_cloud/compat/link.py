@@ -66,7 +66,8 @@ class _RemoteRegistry:
         try:
             if self.relay is not None and self._codec.has_type(HostHeartbeat, self.cap):
                 return await self._send_host_heartbeat(heartbeats)
-            replies = await asyncio.gather(*(self._call("heartbeat", item) for item in heartbeats))
+            calls = [self._call("heartbeat", heartbeat) for heartbeat in heartbeats]
+            replies = await asyncio.gather(*calls) if len(calls) > 1 else [await calls[0]]
         except RegistrationRefusedError as error:  # Only a reply's status fences a member.
             raise ConnectionError(f"the conductor refused a heartbeat: {error}") from None
         return [decode_reply(reply, HeartbeatReply) for reply in replies]

@@ -12,13 +12,12 @@ import dataclasses
 import os
 import random
 import socket
-import weakref
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
 from hitless.rpc.peer import Frame, Listener, Peer, RemoteError, connect_unix, serve
-from hitless.rpc.tasks import Signal, TaskSet
+from hitless.rpc.tasks import TaskSet, wait_for_event
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.connection import (
     CALL_TIMEOUT_S,
@@ -42,6 +41,7 @@ RETURN_INTERVAL_RANGE_S = (1.0, 3.0)
 MAX_REPLY_DELAY_S = 1.5
 # For the members' next heartbeats, which follow each reply within a millisecond on an idle host.
 _COLLECTION_TIMEOUT_S = 0.1
+_heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
 SendHeartbeats = Callable[[Sequence[Heartbeat]], Awaitable[Sequence[HeartbeatReply]]]
 
 
@@ -56,7 +56,7 @@ def get_relay_path(node: NodeDescription, codec: Codec, runtime_directory: str) 
 class _RelayedMember:
     incarnation: str
     unsent: Heartbeat | None = None
-    is_expected: bool = False  # It has just been answered, and so is about to send a heartbeat.
+    unanswered: tuple[Frame, asyncio.TimerHandle] | None = None  # Its last heartbeat.
     status: MemberStatus = "registered"
     calls: dict[int, asyncio.Task[None]] = dataclasses.field(default_factory=dict)
 
@@ -70,9 +70,11 @@ class Relay:
     def __init__(self, connection: ConductorConnection, state: VersionState | None) -> None:
         self._connection = connection
         self._listener: Listener | None = None
-        self._members = weakref.WeakKeyDictionary[Peer, _RelayedMember]()
+        self._members: dict[Peer, _RelayedMember] = {}
         self._state = state  # Of the last reply, unless a failure has followed.
-        self._answered, self._received = Signal(), Signal()
+        # The members that have just been answered, and so are about to send a heartbeat.
+        self._expected: set[Peer] = set()
+        self._collected = asyncio.Event()
         self._tasks = TaskSet()
 
     async def serve(self, listening_socket: socket.socket) -> None:
@@ -87,15 +89,16 @@ class Relay:
 
     async def exchange_heartbeats(self, own: Heartbeat, send: SendHeartbeats) -> HeartbeatReply:
         """Call `send` with `own` and the heartbeats that have arrived. Return its reply."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_COLLECTION_TIMEOUT_S):
-                while any(member.is_expected for member in self._list_members()):
-                    await self._received.wait(_COLLECTION_TIMEOUT_S)
-        heard = []
-        for member in self._list_members():
-            if member.unsent is not None:
-                heard.append((member, member.unsent))
-            member.unsent, member.is_expected = None, False
+        if self._expected:
+            self._collected.clear()
+            await wait_for_event(self._collected, _COLLECTION_TIMEOUT_S)
+            self._expected.clear()
+        self._members = {
+            peer: member for peer, member in self._members.items() if not peer.closed.is_set()
+        }
+        heard = [(member, member.unsent) for member in self._members.values() if member.unsent]
+        for member, _ in heard:
+            member.unsent = None
         try:
             own_reply, *replies = await send([own, *(heartbeat for _, heartbeat in heard)])
         except OSError:
@@ -104,17 +107,22 @@ class Relay:
                 member.unsent = member.unsent or heartbeat
             raise
         for (member, _), reply in zip(heard, replies, strict=True):
-            member.status, member.is_expected = reply.status, True
+            member.status = reply.status
         self._state = own_reply.state
-        self._answered.notify()
+        for peer, member in self._members.items():
+            if member.unanswered:
+                self._answer_heartbeat(peer, member)
+                self._expected.add(peer)
         return own_reply
 
-    def _list_members(self) -> list[_RelayedMember]:
-        return [member for peer, member in self._members.items() if not peer.closed.is_set()]
-
     def _accept_request(self, peer: Peer, frame: Frame) -> bool:
-        """An inline handler, so that a call can be abandoned from the moment that it arrives."""
-        if frame.version == 0 or (member := self._members.get(peer)) is None:
+        """An inline handler: a heartbeat needs no task, and a call can be abandoned at once."""
+        if (member := self._members.get(peer)) is None:
+            return False
+        if frame.method == "heartbeat":
+            self._accept_heartbeat(peer, member, frame)
+            return True
+        if frame.version == 0:
             return False
         call = member.calls[frame.call_id] = self._tasks.spawn_isolated(
             self._forward_request(peer, member, frame)
@@ -141,29 +149,40 @@ class Relay:
             self._members[peer] = _RelayedMember(msgspec.msgpack.decode(frame.body, type=str))
             peer.on_abandon = self._members[peer].abandon_call
             return b""
-        if (member := self._members.get(peer)) is None:
+        if peer not in self._members:
             raise RemoteError("unregistered", f"{frame.method} came before identify")
-        if frame.method == "heartbeat":
-            heartbeat = msgspec.msgpack.decode(frame.body, type=Heartbeat)
-            return msgspec.msgpack.encode(await self._answer_heartbeat(member, heartbeat))
         try:
             return await self._connection.call_registry(frame.method, frame.body)
         except RegistrationRefusedError as error:
             raise RemoteError("refused", str(error)) from None
 
-    async def _answer_heartbeat(
-        self, member: _RelayedMember, heartbeat: Heartbeat
-    ) -> HeartbeatReply:
-        member.unsent, member.is_expected = heartbeat, False
-        self._received.notify()
-        if self._state is None or self._state.epoch <= heartbeat.known_epoch:
-            await self._answered.wait(MAX_REPLY_DELAY_S)
+    def _accept_heartbeat(self, peer: Peer, member: _RelayedMember, frame: Frame) -> None:
+        try:
+            member.unsent = heartbeat = _heartbeat_decoder.decode(frame.body)
+        except ValueError as error:
+            peer.send_reply(frame, RemoteError("refused", f"invalid Heartbeat: {error}"))
+            return
+        self._answer_heartbeat(peer, member)  # One that its sender has abandoned.
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(MAX_REPLY_DELAY_S, self._answer_heartbeat, peer, member)
+        member.unanswered = frame, timer
+        if self._state is not None and self._state.epoch > heartbeat.known_epoch:
+            self._answer_heartbeat(peer, member)
+        self._expected.discard(peer)
+        if not self._expected:
+            self._collected.set()
+
+    def _answer_heartbeat(self, peer: Peer, member: _RelayedMember) -> None:
+        if member.unanswered is None:
+            return
+        (frame, timer), member.unanswered = member.unanswered, None
+        timer.cancel()
         if self._state is None:
-            raise ConnectionError("no conductor answers the relay")
-        status = member.status
-        if status == "unregistered":  # The member registers once for each such reply.
+            peer.send_reply(frame, RemoteError("unavailable", "no conductor answers the relay"))
+            return
+        peer.send_reply(frame, msgspec.msgpack.encode(HeartbeatReply(self._state, member.status)))
+        if member.status == "unregistered":  # The member registers once for each such reply.
             member.status = "registered"
-        return HeartbeatReply(self._state, status)
 
 
 class RelayedConnection:
