@@ -65,6 +65,10 @@ Single runs on 8 CPUs of a shared machine.
 | A host with syncs of 2.5 s | A false `member_unreachable` | Ready after 15 s; the guest's longest gap was 0.03 s |
 | 501 MiB to five nodes, one behind 500 Mbit/s | Refused | Ready after 34 s; no pause; that host received 506 MiB |
 
+`python -m benchmarks.large_bundle` runs 500 MiB through three control nodes under load and the promise checker, which found no
+violation. The upload took 13 s and the staging on eight nodes 16 s, before the chunks were paced by the standbys. Afterwards the servers had
+59 to 73 MiB of anonymous memory, and the node agents 24 MiB.
+
 ## Wrong guesses
 
 - That progress would make a window unnecessary, as TCP shares a link fairly. See the first table.
@@ -74,5 +78,8 @@ Single runs on 8 CPUs of a shared machine.
 
 - The leader sends every copy. 500 MiB to 2,000 hosts is 1 TB, or 14 minutes of a 10 Gbit/s link, and more through one Python
   process. Node agents could fetch from their rack's neighbours, since the signature makes any source safe.
-- A node verifies each staged bundle when its agent starts, which takes about a second for 500 MiB.
+- A node agent verifies each staged bundle at its start, while crashed services wait. With two of 500 MiB a restart took 4.4, 3.5 and
+  3.9 s, and takes 1.8, 2.0 and 1.7 s now that it verifies them in parallel. Trusting the extracted files would remove the rest,
+  and with it the guarantee that only a verified manifest runs.
+- A server that has just started reads every stored bundle before it can lead.
 - `release pack`, `release upload` and a backup hold whole bundles in memory, and a restore writes them in one transaction.

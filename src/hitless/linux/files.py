@@ -3,6 +3,7 @@
 import contextlib
 import mmap
 import os
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
@@ -22,7 +23,7 @@ def add_path_to_errors(path: Path) -> Iterator[None]:
 
 def write_file(path: Path, content: Buffer, *, mode: int = 0o600, sync: bool = True) -> None:
     """Replace `path` atomically. With `sync`, the new content survives a power loss."""
-    temporary_path = path.with_name(f".{path.name}.{os.getpid()}")
+    temporary_path = path.with_name(f".{path.name}.{threading.get_native_id()}")
     try:
         flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
         with add_path_to_errors(path), open(os.open(temporary_path, flags, mode), "wb") as file:

@@ -6,6 +6,7 @@ again after each reboot. Either copy restores the other. Staging deletes obsolet
 """
 
 import asyncio
+import concurrent.futures
 import contextlib
 import dataclasses
 import hashlib
@@ -60,16 +61,17 @@ class StagedRelease:
 
 class ReleaseStore:
     def __init__(self, config: NodeConfig) -> None:
-        self.staged: dict[str, StagedRelease] = {}
         self._config = config
         self._durable_directory = Path(config.state_directory, "releases")
         self._runtime_directory = Path(config.runtime_directory, "releases")
         for directory in (self._durable_directory, self._runtime_directory):
             directory.mkdir(parents=True, exist_ok=True)
-        for directory in (self._runtime_directory, self._durable_directory):
-            for path in sorted(directory.glob("*.bundle")):
-                if path.stem not in self.staged:
-                    self._restore(path)
+        directories = (self._runtime_directory, self._durable_directory)
+        names = sorted({path.name for item in directories for path in item.glob("*.bundle")})
+        # In parallel, since a large bundle takes a second, and crashed services wait meanwhile.
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            releases = list(executor.map(self._restore, names))
+        self.staged = {release.name: release for release in releases if release}
 
     def get_release(self, name: str) -> StagedRelease:
         if name not in self.staged:
@@ -120,20 +122,28 @@ class ReleaseStore:
             if path.is_dir() and str(path) not in extracted:
                 shutil.rmtree(path)
 
-    def _restore(self, path: Path) -> None:
-        try:
-            release_key = Path(self._config.release_key).read_bytes()
-            with open(path, "rb") as file:
-                bundle = open_bundle(map_file(file), release_key, is_extracted=True)
-            self._extract(bundle)
-            self._save(bundle)
-        except (BundleError, OSError) as error:
-            _log.error("cannot restore %s: %s", path, error)
+    def _restore(self, file_name: str) -> StagedRelease | None:
+        """Verify and extract one copy of a bundle, and repair the other."""
+        release = None
+        paths = [self._runtime_directory / file_name, self._durable_directory / file_name]
+        for path in filter(Path.exists, paths):
+            try:
+                release_key = Path(self._config.release_key).read_bytes()
+                with open(path, "rb") as file:
+                    bundle = open_bundle(map_file(file), release_key, checks_files=False)
+                release = self._build_release(bundle)
+                self._save(bundle, verified_path=path)
+            except (BundleError, OSError) as error:
+                _log.error("cannot restore %s: %s", path, error)
+            if release:
+                break
+        return release
 
     def _install(self, bundle: Bundle) -> StagedRelease:
         self.check_manifest(bundle.manifest)
         self._save(bundle)
-        return self._extract(bundle)
+        release = self.staged[bundle.manifest.release] = self._build_release(bundle)
+        return release
 
     def check_manifest(self, manifest: Manifest) -> None:
         """Raises BundleError if the release cannot run on this node."""
@@ -166,15 +176,13 @@ class ReleaseStore:
             "state_directory": self._config.state_directory,
         }
 
-    def _save(self, bundle: Bundle) -> None:
+    def _save(self, bundle: Bundle, verified_path: Path | None = None) -> None:
         for directory in (self._durable_directory, self._runtime_directory):
             path = directory / f"{bundle.manifest.release}.bundle"
+            if path == verified_path:
+                continue
             if not path.exists() or _compute_digest(path) != bundle.digest:
                 write_file(path, bundle.content, sync=directory is self._durable_directory)
-
-    def _extract(self, bundle: Bundle) -> StagedRelease:
-        release = self.staged[bundle.manifest.release] = self._build_release(bundle)
-        return release
 
     def _build_release(self, bundle: Bundle) -> StagedRelease:
         directory = self._runtime_directory / f"{bundle.manifest.release}-{bundle.digest[:16]}"

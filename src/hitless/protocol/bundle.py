@@ -3,9 +3,9 @@
 import dataclasses
 import hashlib
 import io
-import os
 import shutil
 import tempfile
+import threading
 import zipfile
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path, PurePosixPath
@@ -85,17 +85,17 @@ def compute_digest(content: Buffer) -> str:
     return hashlib.sha256(content).hexdigest()
 
 
-def open_bundle(content: Buffer, public_key_pem: bytes, *, is_extracted: bool = False) -> Bundle:
+def open_bundle(content: Buffer, public_key_pem: bytes, *, checks_files: bool = True) -> Bundle:
     """Verify the signature before parsing anything else. Raises BundleError.
 
-    It inflates each file once, to find a damaged one, unless the bundle `is_extracted` already.
+    With `checks_files`, it inflates each file once, to find a damaged one before its extraction.
     """
     verify_signature(content, public_key_pem)
     files = ArchiveFiles(_get_archive(content))
     file_sizes = tuple(entry.file_size for entry in files.entries)
     _check_sizes(file_sizes)
     _check_paths(entry.filename for entry in files.entries)
-    for path in () if is_extracted else files:
+    for path in files if checks_files else ():
         for _ in files.read_blocks(path):
             pass
     return Bundle(
@@ -121,7 +121,7 @@ def load_bundle(path: str | Path, public_key_path: str | Path) -> Bundle:
 
 def extract_bundle(bundle: Bundle, directory: Path) -> None:
     """Create `directory` atomically, with regular files only. It must be missing or empty."""
-    partial_directory = directory.with_name(f".{directory.name}.{os.getpid()}")
+    partial_directory = directory.with_name(f".{directory.name}.{threading.get_native_id()}")
     shutil.rmtree(partial_directory, ignore_errors=True)
     partial_directory.mkdir(parents=True)
     try:
