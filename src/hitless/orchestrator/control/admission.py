@@ -74,7 +74,7 @@ def prestart_successors(draft: Draft) -> None:
 
 def admit_next_node(draft: Draft, backlog: Backlog) -> None:
     """`backlog` has a waiting node, and its step is running."""
-    role, operation = backlog.role, draft.operation
+    role, operation, fleet = backlog.role, draft.operation, draft.observed.fleet
     occupancy = get_occupancy(draft.state, role.name, runs_guests=role.runs_guests)
     # A reverted node goes first and belongs to its earlier wave: no soak counts without it.
     candidates = sorted(backlog.reverted) or canaries.list_canary_candidates(draft, backlog)
@@ -111,6 +111,8 @@ def admit_next_node(draft: Draft, backlog: Backlog) -> None:
         _block_if_all_are_deferred(draft, occupancy)
     elif is_wave_full or (role.runs_guests and draft.observed.reserving_hosts):
         pass  # The next drain selection has to see the reservations of the previous one.
+    elif not waves.is_last_wave(operation) and fleet.has_returning_node(backlog.part):
+        pass  # It keeps its turn, in which it may be a canary.
     elif selection := _select_node(draft, backlog, occupancy, candidates):
         _admit_node(draft, occupancy, *selection)
 

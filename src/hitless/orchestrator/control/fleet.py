@@ -129,6 +129,11 @@ class FleetCache:
         releases = {plan.source_release, *plan.replaced_releases}
         return bool(status and node in self.remaining and releases & {*status.selected.values()})
 
+    def has_returning_node(self, part: str) -> bool:
+        """Whether a node has left maintenance, and may rejoin the backlog once it is observed."""
+        nodes = self.attempted_nodes.intersection(self.stale)
+        return any(part in self.remaining.get(node, ()) for node in nodes)
+
     def invalidate_node(self, node: str) -> None:
         self.min_revisions[node] = self.advance_revision()
         if node in self.nodes and self.is_available(node):

@@ -71,7 +71,7 @@ _VERSION_2_COMMANDS: dict[type[records.Record], str] = {
     records.RecoveryEnded: "end recovery",
 }
 _TYPES_BY_COMMAND = {command: record_type for record_type, command in _VERSION_2_COMMANDS.items()}
-_INFORMATIONAL_TYPES = (records.PhaseStarted,)
+INFORMATIONAL_TYPES = (records.PhaseStarted,)
 
 
 class FormatError(Exception):
@@ -120,7 +120,7 @@ def downgrade_record(record: records.Record, version: int) -> records.Record | N
         return record
     if command := _VERSION_2_COMMANDS.get(type(record)):
         return records.ManualCommand(command, *map(str, msgspec.structs.astuple(record)))
-    if isinstance(record, _INFORMATIONAL_TYPES):
+    if isinstance(record, INFORMATIONAL_TYPES):
         return None
     raise FormatError(
         f"{type(record).__name__} needs format version {needed_version}, but the limit is"

@@ -8,7 +8,7 @@ from typing import NoReturn, TypeVar
 
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
-from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION, downgrade_record
+from hitless.orchestrator.model.formats import INFORMATIONAL_TYPES, JOURNAL_FORMAT_VERSION, downgrade_record
 from hitless.orchestrator.model.journal import Journal, SnapshotStore
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.snapshots import (
@@ -53,6 +53,7 @@ class Recorder:
         self._clock = clock
         self._snapshots = snapshots
         self._snapshot_sequence = 0
+        self._required_sequence = 0
         self._queue: list[records.Entry] = []
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._has_entries = asyncio.Event()
@@ -65,6 +66,11 @@ class Recorder:
     @property
     def epoch(self) -> int:
         return self._journal.epoch
+
+    @property
+    def required_sequence(self) -> int:
+        """Of the latest entry on which an effect can depend. It has the latest entry's epoch."""
+        return self._required_sequence or self.state.sequence
 
     async def load(self) -> None:
         """Apply the entries that the state lacks. Can be repeated until the first `submit`."""
@@ -120,6 +126,8 @@ class Recorder:
         time = self._clock.get_time()
         entry = records.Entry(self.state.sequence + 1, time, self.epoch, stored, actor)
         apply_entry(self.state, entry)
+        if not (self._required_sequence and isinstance(record, INFORMATIONAL_TYPES)):
+            self._required_sequence = entry.sequence
         self._queue.append(entry)
         self._has_entries.set()
         if not isinstance(record, _DETAIL_RECORDS):

@@ -146,7 +146,8 @@ def _isolate(node: NodeContext) -> None:
     if is_quick and attempt.is_unsent:
         attempt.require_concurrently(cordon, status)
     cordoned_host = _cordon(node)
-    if node.start.runs_guests and not changes.has_started(node):
+    # Every adopted intent is observed before it is repeated: its node agent may be restarting.
+    if not changes.has_started(node) and node.start.runs_guests:
         _evacuate(node, cordoned_host)
     if not attempt.is_unsent:
         return

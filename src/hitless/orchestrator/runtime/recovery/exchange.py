@@ -88,8 +88,8 @@ class HeaderExchange:
             stored = self._stored[node]
             if stored and stored[1] == own and (stored[0] == fleet or not is_whole):
                 return
-            position = Position(self._state.recovery.epoch, self._state.sequence)
-            await self._recorder.commit()
+            position = Position(self._state.recovery.epoch, self._recorder.required_sequence)
+            await self._recorder.commit(position.sequence)
             self._stored[node] = None
             await self._nodes.save_header(node, Header(1, position, fleet, own))
             self._stored[node] = (fleet, own)
