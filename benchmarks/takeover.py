@@ -71,6 +71,7 @@ async def wait_for_leader(servers, started_s):
             with contextlib.suppress(httpx.TransportError):
                 if process.poll() is None and (await client.get(f"{url}/v1/status")).is_success:
                     return url
+        return None
 
     async with servers.create_http_client("viewer") as client:
         return await wait_until(find_leader, 300), time.monotonic() - started_s

@@ -454,3 +454,34 @@ async def test_upgrade_and_rollback_need_only_entries_of_format_version_1():
         ignored = (records.PhaseStarted, records.FleetRegistered)
         stored = [e.record for e in cloud.world.journal if not isinstance(e.record, ignored)]
         assert set(map(get_format_version, stored)) == {1}
+
+
+@on_virtual_loop
+async def test_reboot_is_postponed_before_the_upgrade():
+    async with Cloud(fleet=REBOOTING_FLEET) as cloud:
+        change_guests(cloud, "host-1", migratable=False)
+        for host, postponed in [("host-1", True), ("host-2", True), ("host-2", False)]:
+            await get_manual(cloud).postpone_reboot(host, actor=ACTOR, postponed=postponed)
+        plan = await cloud.orchestrator.create_plan("2", Policy())
+        assert [n.name for n in plan.nodes if n.runs_guests and n.strategy == "switch"] == [
+            "host-1"
+        ]
+        await cloud.apply(finalize=True)
+        assert (await cloud.wait_for_state("finalized")).pending_reboots == ("host-1",)
+        assert (cloud.list_pause_reasons(), cloud.orchestrator.state.postponed_hosts) == (
+            set(),
+            set(),
+        )
+        change_guests(cloud, "host-1", migratable=True)
+        await get_manual(cloud).reboot_host("host-1", actor=ACTOR)
+        cloud.assert_settled("2")
+
+
+@on_virtual_loop
+async def test_remedies_name_a_window_once_a_resume_needs_one():
+    async with Cloud() as cloud:
+        await cloud.apply(window_s=60)
+        await cloud.orchestrator.pause(actor=ACTOR)
+        assert cloud.get_status().blockers[0].remedy == "Run `hitless resume`."
+        await asyncio.sleep(61)
+        assert cloud.get_status().blockers[0].remedy == "Run `hitless resume --window DURATION`."

@@ -130,11 +130,15 @@ async def defer_host(client: OperatorClient, names: tuple[str, ...], undo: bool)
 
 @host.command("postpone-reboot")
 @click.argument("name")
+@click.option("--undo", is_flag=True, help="Before `apply`: let the upgrade reboot the host.")
 @pass_client
-async def postpone_reboot(client: OperatorClient, name: str) -> None:
-    """Have the operation switch a host in place, and leave its reboot pending."""
-    await client.run_host_action(name, "postpone-reboot")
-    click.echo(f"{name} will be switched in place. Later: hitless host reboot {name}")
+async def postpone_reboot(client: OperatorClient, name: str, undo: bool) -> None:
+    """Have this or the next upgrade switch a host in place, and leave its reboot pending."""
+    await client.run_host_action(name, "unpostpone-reboot" if undo else "postpone-reboot")
+    if undo:
+        click.echo(f"{name} has no postponement for the next upgrade.")
+    else:
+        click.echo(f"{name} will be switched in place. Later: hitless host reboot {name}")
 
 
 @host.command("reboot")

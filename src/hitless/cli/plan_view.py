@@ -65,7 +65,8 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
         lines += _format_section("Features", features)
     if plan.forecast:
         lines += _format_section("Forecast", _format_forecast(plan, plan.forecast))
-        if expected := describe_blockers(plan.forecast.blockers, resume_command="apply"):
+        command = "apply" if plan.direction == "upgrade" else "rollback"
+        if expected := describe_blockers(plan.forecast.blockers, resume_command=command):
             lines += ["", *format_blockers(expected, title="Expected to pause")]
     if plan.blockers:
         title = "Blocked" if plan.direction == "upgrade" else "Already failing"

@@ -89,6 +89,13 @@ class RebootPending(_Tagged, frozen=True):
     is_automatic: bool = False  # Otherwise it waits for `hitless host reboot`.
 
 
+class RebootPostponed(_Tagged, frozen=True):
+    """The next upgrade of the cloud switches the host in place, even if its release reboots it."""
+
+    node: str
+    postponed: bool
+
+
 class JobStarted(MaintenanceStarted, frozen=True, kw_only=True):
     """A maintenance outside the plan. It needs no operation, and shares the host limit."""
 
@@ -355,6 +362,7 @@ Record = (
     | RollbackEnded
     | RecoveryEnded
     | PhaseStarted
+    | RebootPostponed
     | FleetRegistered
     | JournalOutdated
     | FleetRecovered

@@ -16,6 +16,7 @@ def start_upgrade(state: JournalState, plan: Plan) -> None:
     state.rolled_back_releases.difference_update(plan.list_releases())
     if not is_hitless_release(release):
         state.cloud_release = plan.source_release
+        state.postponed_hosts.clear()
 
 
 def finish_operation(state: JournalState, operation: Operation) -> None:

@@ -73,6 +73,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             pass
         case records.JournalRestored():
             _discard_progress(state)
+        case records.RebootPostponed(node, postponed):
+            (state.postponed_hosts.add if postponed else state.postponed_hosts.discard)(node)
         case records.RebootPending():
             reboot_state.add_pending_reboot(state, record)
         case records.JobStarted():

@@ -172,6 +172,7 @@ class JournalState:
     command_sequences: dict[tuple[str, str], int] = dataclasses.field(default_factory=dict)
     may_have_probes: bool = False  # The driver may have been asked for evidence.
     # The following outlive every operation.
+    postponed_hosts: set[str] = dataclasses.field(default_factory=set)  # For the next upgrade.
     source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
     replaced_releases: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
     pending_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping
 
 import msgspec
 
@@ -29,6 +29,7 @@ from hitless.orchestrator.model.signals import MIXED_FLEET_GATES, Signals
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.model.status import Status
 from hitless.orchestrator.model.transition import Transition
+from hitless.orchestrator.planning.manifest_checks import find_component_blockers
 from hitless.orchestrator.planning.planner import build_plan
 from hitless.orchestrator.planning.replacement import find_replacement_problems, has_same_platform
 from hitless.orchestrator.planning.survey import find_remaining_nodes, find_survey_blockers
@@ -371,7 +372,22 @@ class Orchestrator:
         window_end = plan.policy.get_window_end(self.environment.clock.get_time())
         if is_hitless_release(plan.target_release) and not self.state.get_unfinished_operation():
             self._recorder.submit(records.FormatLimited(JOURNAL_FORMAT_VERSION), actor)
+        reboots = self._list_postponed_reboots(plan.target_release, (n.name for n in plan.nodes))
         self._recorder.submit(records.OperationStarted(plan, window_end), actor)
+        for reboot in reboots.values():
+            self._recorder.submit(reboot, actor)
+
+    def _list_postponed_reboots(
+        self, release: str, nodes: Iterable[str]
+    ) -> dict[str, records.RebootPending]:
+        """Return those that the operator has postponed ahead of the upgrade to `release`."""
+        if self.state.get_unfinished_operation() or is_hitless_release(release):
+            return {}
+        manifest = self.environment.get_bundle(release).manifest
+        hosts = filter(
+            manifest.requires_reboot, sorted(self.state.postponed_hosts.intersection(nodes))
+        )
+        return {host: records.RebootPending(host, release) for host in hosts}
 
     async def _get_upgrade(self, release: str) -> Transition:
         environment = self.environment.select_for_release(release)
@@ -461,10 +477,17 @@ class Orchestrator:
             reboots = carry_reboots(state, operation.newer_release, new.release)
             reboot_nodes = tuple(filter(new.requires_reboot, sorted(platforms)))
         hosts = await list_hosts(environment)
-        nodes = find_remaining_nodes(transition, survey, platforms, hosts, reboots)
+        postponed = self._list_postponed_reboots(new.release, survey.nodes)
+        nodes = find_remaining_nodes(transition, survey, platforms, hosts, reboots | postponed)
         skipped = state.deferred_hosts | state.maintenances.keys()
         blockers = [
             *find_survey_blockers(transition, survey),
+            *find_component_blockers(
+                transition.old.manifest,
+                new,
+                [survey.nodes[host] for host in postponed],
+                is_in_place=True,
+            ),
             *describe_unreachable(
                 member
                 for node, members in survey.members.items()

@@ -84,12 +84,22 @@ class ManualOperations:
     async def rebalance_hosts(self, *, actor: str) -> None:
         await self._jobs.run_request("rebalance", "all", actor=actor)
 
-    async def postpone_reboot(self, host: str, *, actor: str) -> None:
-        """Have the operation switch `host` in place, and record its reboot as pending."""
+    async def postpone_reboot(self, host: str, *, actor: str, postponed: bool = True) -> None:
+        """Have the operation, or else the next upgrade, switch `host` in place.
+
+        Its reboot is then pending. Only a postponement for the next upgrade can be undone.
+        """
         await self._require_host(host)
         state = self._recorder.state
         if (operation := state.get_unfinished_operation()) is None:
-            raise RefusedError("cannot postpone a reboot: no upgrade is in progress")
+            if postponed != (host in state.postponed_hosts):
+                self._recorder.submit(records.RebootPostponed(host, postponed), actor)
+            await self._recorder.commit()
+            return
+        if not postponed:
+            raise RefusedError(
+                f"the operation has begun; after its switch, run `hitless host reboot {host}`"
+            )
         release, is_undo = operation.newer_release, operation.is_rollback
         if not self._environment.get_bundle(release).manifest.requires_reboot(host):
             raise RefusedError(f"release {release} does not reboot {host}")

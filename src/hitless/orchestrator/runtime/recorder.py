@@ -8,7 +8,11 @@ from typing import NoReturn, TypeVar
 
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
-from hitless.orchestrator.model.formats import INFORMATIONAL_TYPES, JOURNAL_FORMAT_VERSION, downgrade_record
+from hitless.orchestrator.model.formats import (
+    INFORMATIONAL_TYPES,
+    JOURNAL_FORMAT_VERSION,
+    downgrade_record,
+)
 from hitless.orchestrator.model.journal import Journal, SnapshotStore
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.snapshots import (

@@ -65,8 +65,14 @@ async def undefer_host(call: Call) -> None:
 
 
 async def postpone_reboot(call: Call) -> None:
-    """Have the operation switch the host in place, and record its reboot as pending."""
+    """Have the operation, or else the next upgrade, switch the host in place."""
     await call.term.manual.postpone_reboot(call.get_path_parameter("host"), actor=call.actor)
+
+
+async def unpostpone_reboot(call: Call) -> None:
+    """Undo a postponement before its upgrade has started."""
+    host = call.get_path_parameter("host")
+    await call.term.manual.postpone_reboot(host, actor=call.actor, postponed=False)
 
 
 async def reboot_host(call: Call) -> None:
@@ -136,6 +142,7 @@ ENDPOINTS = (
     Endpoint("POST", "/v1/hosts/{host}/defer", "operator", defer_host),
     Endpoint("POST", "/v1/hosts/{host}/undefer", "operator", undefer_host),
     Endpoint("POST", "/v1/hosts/{host}/postpone-reboot", "operator", postpone_reboot),
+    Endpoint("POST", "/v1/hosts/{host}/unpostpone-reboot", "operator", unpostpone_reboot),
     Endpoint("POST", "/v1/hosts/{host}/reboot", "operator", reboot_host),
     Endpoint(
         "POST",

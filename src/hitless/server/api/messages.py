@@ -23,7 +23,16 @@ ErrorCode = Literal[
     "not_leader",
     "unavailable",
 ]
-HostAction = Literal["cordon", "uncordon", "drain", "defer", "undefer", "postpone-reboot", "reboot"]
+HostAction = Literal[
+    "cordon",
+    "uncordon",
+    "drain",
+    "defer",
+    "undefer",
+    "postpone-reboot",
+    "unpostpone-reboot",
+    "reboot",
+]
 
 
 class ErrorReply(msgspec.Struct, frozen=True):
