@@ -39,7 +39,23 @@ Proxies around the driver and the node client write the headers, so the executor
 - **Keeping the journal's progress** when no header is ahead of it would avoid the pause after a harmless forced election. Cordons and
   migrations have no header in the built-in cloud, and stored journals replay `JournalRestored` as a discard, so it was not built.
 - **SQL steps in the schema table.** The built-in cloud records a step in the transaction that applies it, which no journal can match.
-  The table therefore holds the steps that are commands.
+  The table therefore holds the steps that are commands, those of the static and the OpenStack driver.
+
+## Cost
+
+Simulated: an upgrade without reboots, then the loss of the whole journal at its hold. The CPU time includes the simulator's, and is from one run.
+
+| Hosts | Headers saved up to the hold | Saved from `finalize` on | Read until the upgrade is adopted | CPU time of that | Largest header |
+|---|---|---|---|---|---|
+| 100 | 100 | 225 | 105 | 0.01 s | 1,057 B |
+| 1,000 | 100 | 1,135 | 1,005 | 0.07 s | 1,058 B |
+| 10,000 | 100 | 10,135 | 10,815 | 0.84 s | 1,059 B |
+
+An idle leader sends none. The replicas cost two requests for each node and minute.
+
+The code did not become shorter: the change added 2,029 lines of source and deleted 1,690. The inference and the replicas went, but the
+header's types, the conversion of 0.2.1's files and the witnesses came, and OpenStack and the built-in cloud gained what only the static
+driver had.
 
 ## What failed
 

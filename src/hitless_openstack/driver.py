@@ -7,12 +7,13 @@ lifts the pin on one node and restarts the services there, since Nova reads the 
 import asyncio
 import contextlib
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 import msgspec
 
 from hitless.database.client import Database
 from hitless.database.config import DatabaseConfig
+from hitless.drivers.schema_commands import SchemaCommands, SchemaTable, refuse_schema_table
 from hitless.orchestrator.driver import (
     BlockedError,
     Blocker,
@@ -55,14 +56,19 @@ from hitless_openstack.state import State, StateStore
 _UNPIN_OWNER = "unpin"
 # A restarted service answers RPCs 5 s before its first heartbeat.
 _HEARTBEAT_TIMEOUT_S = 20.0
-_GENERATION_KEY = "(generation)"  # In `State.attempts`. It is part of the step IDs.
 _CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
 
 
 class OpenStackDriver:
     guarantees = Guarantees(rollback_after_activation=False, only_first_roles_write_rows=True)
 
-    def __init__(self, config: OpenStackConfig, nodes: NodeApi, database: DatabaseConfig) -> None:
+    def __init__(
+        self,
+        config: OpenStackConfig,
+        nodes: NodeApi,
+        database: DatabaseConfig,
+        get_schema_table: Callable[[], SchemaTable] = refuse_schema_table,
+    ) -> None:
         self._config = config
         self._nodes = nodes
         self._database = Database(database)
@@ -85,6 +91,13 @@ class OpenStackDriver:
         )
         self._guest_checks = GuestChecks(self._nova, self._occupancies, len(config.nodes))
         self._reservations = Reservations(self._nova, self._store, self._hosts, providers)
+        self._schema = SchemaCommands(
+            get_schema_table,
+            nodes,
+            lambda: self._store.state.version.contracted,
+            self._choose_schema_node,
+            lambda node: node not in self._store.state.removed,
+        )
         self._tasks = TaskSet()
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
         self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
@@ -125,6 +138,7 @@ class OpenStackDriver:
 
         Those of Cinder and Neutron are members while they are enabled and down.
         """
+        await self._schema.save_failures()
         exempt_nodes = set(self._unpinning_nodes)
         services = await self._membership.list_services()
         services += map(_convert_agent, await self._membership.list_failed_agents())
@@ -169,42 +183,35 @@ class OpenStackDriver:
 
     async def commit_contract(self, bundle: Bundle) -> None:
         release = bundle.manifest.release
+        if (await self.get_version()).cap != release:
+            raise BlockedError(Blocker("step_failed", "cap", f"{release} is still pinned"))
+        await self._schema.discard_other_runs(bundle, is_patch=False)
         async with self._store.edit() as state:
-            if state.version.cap != release:
-                raise BlockedError(Blocker("step_failed", "cap", f"{release} is still pinned"))
             state.version = CloudVersion(release, release, release)
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
-        nodes = [node.name for node in await self.list_nodes() if node.role == step.role]
-        if not nodes:
-            detail = f"needs a command and a node of its role, not {step.role!r}"
-            raise BlockedError(Blocker("step_failed", step.name, detail))
-        key = await self._get_step_key(bundle, step)
-        await self._run_command(nodes[0], bundle.manifest.release, step.name, key)
-        if step.phase == "migrate":  # The next pass repeats it, after any late node's switch.
-            await self._count_attempt(key)
-        return SchemaProgress(done=True)
+        """Each call repeats a migrate step, since a late node may have been switched meanwhile."""
+        await self._store.get_confirmed_state()
+        run = self._schema.find_run(bundle, step)
+        if step.phase == "migrate" and run and run.state == "succeeded":
+            await self._schema.outdate_runs([run])
+        return SchemaProgress(done=await self._schema.apply_step(bundle, step))
 
     async def undo_schema_step(self, bundle: Bundle, step: SchemaStep) -> None:
         """Nova has no downgrade, and runs on the newer schema. The next upgrade repeats `step`."""
-        await self._count_attempt(await self._get_step_key(bundle, step))
+        await self._store.get_confirmed_state()
+        await self._schema.undo_step(bundle, step, retains=False)
 
-    async def _get_step_key(self, bundle: Bundle, step: SchemaStep) -> str:
-        """Before the contract, a step belongs to the upgrade, whichever release is its target."""
-        if step.phase == "contract":
-            return f"{bundle.manifest.release}/{step.name}"
-        key = f"from/{(await self.get_version()).contracted}/{step.name}"
-        generation = self._store.state.attempts.get(_GENERATION_KEY)
-        return f"{key}/{generation}" if generation else key
+    async def _choose_schema_node(self, step: SchemaStep) -> str:
+        if nodes := [node.name for node in await self.list_nodes() if node.role == step.role]:
+            return nodes[0]
+        detail = f"needs a command and a node of its role, not {step.role!r}"
+        raise BlockedError(Blocker("step_failed", step.name, detail))
 
     async def restore_version(self, version: CloudVersion | None) -> None:
-        """An outdated count names an earlier run, whose outcome a node would only report again.
-
-        That is right for a contract step. Any other is idempotent, and has to run.
-        """
-        async with self._store.edit() as state:
-            state.attempts[_GENERATION_KEY] = time.time_ns() // 1000
-            state.version = version or state.version
+        if version:
+            async with self._store.edit() as state:
+                state.version = version
 
     def get_saved_cordons(self, node: str) -> frozenset[str]:
         return frozenset(self._store.state.cordons.get(node, ())) - {_UNPIN_OWNER}
@@ -433,13 +440,10 @@ class OpenStackDriver:
         step_id = f"{key}/{self._store.state.attempts.get(key, 0)}"
         outcome = await self._nodes.run_command(node, step_id, release, name)
         if outcome.state != "succeeded":
-            await self._count_attempt(key)
+            async with self._store.edit() as state:
+                state.attempts[key] = state.attempts.get(key, 0) + 1
             detail = f"{name} {outcome.state}: {outcome.detail[-500:]}"
             raise BlockedError(Blocker("step_failed", node, detail))
-
-    async def _count_attempt(self, key: str) -> None:
-        async with self._store.edit() as state:
-            state.attempts[key] = state.attempts.get(key, 0) + 1
 
 
 def _convert_agent(agent: Agent) -> Service:

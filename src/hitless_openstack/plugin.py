@@ -17,4 +17,6 @@ def create_factory(table: DriverTable) -> DriverFactory:
     from hitless_openstack.driver import OpenStackDriver
 
     openstack = convert_driver_config(table, OpenStackConfig)
-    return lambda context: OpenStackDriver(openstack, context.nodes, context.journal)
+    return lambda context: OpenStackDriver(
+        openstack, context.nodes, context.journal, context.get_schema_table
+    )

@@ -13,7 +13,7 @@ class State(msgspec.Struct, forbid_unknown_fields=True):
     version: CloudVersion
     cordons: dict[str, list[str]] = {}  # Owners, by host.
     preferred: set[str] = set()
-    attempts: dict[str, int] = {}  # By command; a new attempt needs a new step ID.
+    attempts: dict[str, int] = {}  # By unpin command; a new attempt needs a new step ID.
     unpinned: dict[str, str] = {}  # The release whose pin each node has lifted.
     migrations: dict[str, Migration] = {}
     removed: set[str] = set()

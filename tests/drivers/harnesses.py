@@ -22,6 +22,7 @@ from hitless_lab.simulator.world import World
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from tests.control.test_releases import retire_old_release
+from tests.drivers.static_fleet import MemorySchemaTable
 from tests.support.control_plane import ADMIN_TOKEN, report_guest
 from tests.support.releases import create_bundle
 from tests.support.simulation import build_scenario
@@ -140,14 +141,18 @@ class OpenStackHarness:
         self._releases = dict.fromkeys(HOSTS, "32")
         self._commands = {}  # By node and step ID.
         self._old_row_count = 0
+        self.table = MemorySchemaTable()
 
     async def create_driver(self, epoch):
-        return OpenStackDriver(self._config, self, self._database_config)
+        return OpenStackDriver(self._config, self, self._database_config, lambda: self.table)
 
     async def get_status(self, node):
         if node not in self._releases:
             raise NodeUnreachableError(f"{node} is stopped")
         return types.SimpleNamespace(selected={"nova-compute": self._releases[node]})
+
+    async def stage(self, node, bundle):
+        pass
 
     async def run_command(self, node, step_id, release, name):
         if name == "convert" and (node, step_id) not in self._commands:

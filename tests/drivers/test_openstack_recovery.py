@@ -19,8 +19,7 @@ async def test_backfill_runs_although_the_state_lacks_its_earlier_run(database_c
             await driver.fence(1)
             step = harness.bundle.manifest.schema_steps[1]
             await driver.advance_schema_step(harness.bundle, step)
-            async with driver._store.edit() as state:
-                state.attempts.clear()
+            harness.table.runs = None
             await harness.write_old_row()
             await driver.restore_version(None)
             await driver.advance_schema_step(harness.bundle, step)

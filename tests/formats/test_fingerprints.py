@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from hitless.drivers.static.guests.state import GuestState
 from hitless.node import state as node_state
 from hitless.node.commands import CommandRecord
 from hitless.node.supervision.process import ProcessRecord
@@ -16,6 +17,7 @@ from hitless.node.supervision.systemd import EnvironmentHeader
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.protocol import bundle, guest, node_api, node_messages, supervision
+from hitless.protocol.headers import Header
 from hitless.protocol.manifest import Manifest
 from hitless.rpc.peer import Frame
 from hitless_cloud.compat import membership
@@ -68,6 +70,8 @@ PRODUCT_TYPES = {
     "hitless-migration-export-size/1": ExportSize,
     "5 migration stream": FramesHello,
     "command record 1": CommandRecord,
+    "header 1": Header,
+    "static guests 1": GuestState,
     "manifest 2": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[
         node_messages.NodeRequest, node_api.NodeStatus, node_api.StepOutcome

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from hitless.database.config import DatabaseConfig
-from hitless.drivers.schema_commands import SchemaTable
+from hitless.drivers.schema_commands import SchemaTable, refuse_schema_table
 from hitless.orchestrator.driver import CoreDriver
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import ConfigurationError
@@ -16,10 +16,6 @@ from hitless.protocol.node_api import NodeApi
 from hitless.rpc.tls import TlsConfig
 
 T = TypeVar("T")
-
-
-def _refuse_schema_table() -> SchemaTable:
-    raise ConfigurationError("this DriverContext was created without get_schema_table")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -31,7 +27,7 @@ class DriverContext:
     journal: DatabaseConfig  # A driver may keep a table of its own there.
     tls: TlsConfig
     list_operation_releases: Callable[[], Collection[str]] = tuple  # Empty without an operation.
-    get_schema_table: Callable[[], SchemaTable] = _refuse_schema_table
+    get_schema_table: Callable[[], SchemaTable] = refuse_schema_table
 
 
 DriverTable = Mapping[str, Any]

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.protocol.bundle import Bundle
+from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.headers import SchemaRun
 from hitless.protocol.manifest import Manifest, SchemaStep
 from hitless.protocol.node_api import NodeApi, StepOutcome
@@ -35,6 +36,11 @@ class SchemaTable(Protocol):
 
     async def publish_runs(self) -> None:
         """Return when the rows would outlive the journal's database. Raises BlockedError."""
+
+
+def refuse_schema_table() -> SchemaTable:
+    """The default for a driver that is created without a leader, and runs no schema step."""
+    raise ConfigurationError("the driver was created without get_schema_table")
 
 
 def has_command(manifest: Manifest, name: str) -> bool:
@@ -80,8 +86,8 @@ class SchemaCommands:
                     await self._save_runs([_assign_run(replace(run, is_retained=False), bundle)])
         return await self._run_once(bundle, step, is_undo=False)
 
-    async def undo_step(self, bundle: Bundle, step: SchemaStep) -> None:
-        """Without STEP.undo an expansion stays, and the bundles that share it do not repeat it."""
+    async def undo_step(self, bundle: Bundle, step: SchemaStep, *, retains: bool = True) -> None:
+        """Without STEP.undo an expansion stays. If it `retains` that, its bundles skip the step."""
         if (run := self.find_run(bundle, step)) is None:
             return
         is_retained = False
@@ -93,7 +99,8 @@ class SchemaCommands:
             await self._save_runs([], lost)
             await self._run_once(bundle, step, is_undo=True)
         else:
-            is_retained = await self._cancel(run) and step.phase == "expand" and not run.is_undo
+            has_succeeded = await self._cancel(run)
+            is_retained = retains and has_succeeded and step.phase == "expand" and not run.is_undo
         shared = self._list_shared_runs(bundle, step)
         retained = [*shared, _assign_run(run, bundle)] if is_retained else []
         await self._save_runs(
