@@ -112,3 +112,26 @@ reboots; odd seeds also roll back after activation and upgrade again.
 | `suspend` | The leader is stopped, is replaced, and wakes. |
 | `lose` | The request or its reply is lost. |
 | `rollback` | The operator requests a rollback. |
+
+## Cost of a simulation
+
+`morrow-drain.toml` took 158 s of CPU time, and 2,000 hosts had needed 31 minutes. The network model was the known suspect, but at
+Morrow's size it had 2% of the samples. Most went to the work that a leader repeats every second for 6.7 hours, and to asyncio itself.
+One run each, on a machine that other work kept at a load of 40 to 60, so differences under 20% are noise:
+
+| Change, cumulative | Morrow, CPU s | Region (2,000 hosts, limit 100), CPU s |
+|---|---|---|
+| Before | 158 | Not run |
+| Lighter timers, fewer garbage collections, evidence every 20 s outside soaks, and links shared only across saturated ones | 63 | Stopped unfinished at 150 |
+| The planner's work follows the event | 38 to 50 | 328 |
+
+The four changes of the second row were not measured apart.
+
+- **The planner was the quadratic part, in production too.** Each migration's end listed all reservations (3,000 at a limit of 100) and
+  admitted every drain again, and each drain scanned all of them every second. `Bandwidth` now records who waits for each link, a driver
+  can name the migrations that have ended, and reservations are read every 10 s. Morrow's makespan was 6.72 h before and 6.70 h after.
+- **Links.** A flow's rate depends only on the flows that it reaches through saturated links. The model shares those, and widens the set
+  if that saturates another link. A seeded test checks the max-min property after each of 4,000 changes.
+- **Evidence.** Without a defect all samples are equal. Outside soaks and during drains, an interval therefore lasts 20 s. A run with a defect
+  is sampled every second throughout.
+- What remains is spread widely: choosing destinations (14%), the loop (9%), the soaks' analysis (8%), and health checks every second.

@@ -1,0 +1,55 @@
+# Slow hosts and racks in a drain
+
+Figures are simulated unless stated: `morrow-drain.toml` at a limit of 24 without soaks, whose bound is 2.77 h.
+
+## Problem
+
+The planner knew only each link's declared rate. In the first real drain of 400 hosts, one rack lost 46% of its CPU time,
+and 29 more migrations started towards it after the first pause. In a small lab, a guest was sent ten times to a host
+whose path carried 4 of 100 MiB/s, and the pause blamed the guest.
+
+## Decision
+
+A migration's *slowdown* is its time over the time at its admitted rate, with the set-up. It is compared with the median
+slowdown on links of the same rate, since an engine that cannot fill 100 GbE must not make every host slow. One formula
+serves running and finished migrations, so a 60 GiB guest gives a verdict after 2 s and a 16 MiB guest when it ends.
+
+A sample does not say which end is slow. Both become suspects, and a normal migration clears both. A host that is slow
+with three peers explains their samples. Two unexplained hosts of one rack stand for it, which spares its other 18 hosts
+a slow migration each.
+
+A wrong suspicion of a destination costs little: it is passed over for ten minutes. A wrong verdict on a source costs its
+drain, so that also needs 30 s of slow samples. A database failover delays every running migration once, and so gives a
+healthy source four slow peers at the same moment.
+
+## Options
+
+Makespan in hours, seeds 1 and 2 (and 3 where it ran). *Rack*: 20 hosts at a tenth of their speed for an hour. *Hosts*: one
+host slows as it drains and another as it reboots, both for good.
+
+| Design | Rack | Hosts |
+|---|---|---|
+| Declared rates only | 3.27, 3.28, 3.34 | 3.31, 3.20 |
+| Avoid slow destinations; slow sources wait until no other host is left | 3.10, 3.11, 3.15 | **3.80, 3.84** |
+| The same, but a slow source starts once waiting would make it the last host (kept) | 3.14, 3.15 | 3.16, 3.18 |
+
+The wrong guess was that a slow host should simply go last. If it never recovers, it is the longest chain, and 23 slots
+then idle for 50 minutes. Waiting only as long as its drain at the measured speed still ends with the others costs the
+rack's case 1%, and removes that tail. Destinations and sources were not measured apart.
+
+With seed 3, *Hosts* ends paused under the first two designs, after 3.25 and 3.10 h of work. It was not traced; a guest that dirties
+memory faster than a tenth of the link cannot leave a host that stays slow.
+
+## What failed
+
+A guest that did not converge on a slow path was treated as a busy guest, and its drain was given up. The next planner had no
+samples, chose the same host, and so on for ever. The first two retries after a slow copy now go elsewhere at once. With real
+processes, the lab above takes one attempt at the slow host and one at the healthy one (one run).
+
+## Open
+
+- A move is cancelled and then reserved again, so a create can take the other host's memory in between. The drain then waits, as after
+  any abort. An atomic exchange would close that.
+- Samples are not journaled, so a new leader learns them again.
+- A driver that reports no `copied_mib` gives no sample.
+- No fleet of real processes has had a slow rack with this planner yet.
