@@ -81,12 +81,15 @@ class MigrationLoad:
         self.counts, self.durations_s, self.expected_hosts = collections.Counter(), [], {}
         self.deadline = time.monotonic() + DURATION_S
         self._driver, self._exchanges_reservations = driver, exchanges_reservations
-        self._waiters = {}
+        self._waiters, self._next_poll_time = {}, 0
 
     async def follow_migrations(self):
         while True:
-            await self._driver.wait_for_change(1)
-            for item in await self._retry_call(self._driver.list_migrations, list(self._waiters)):
+            changed_ids = await self._driver.wait_for_change(1)
+            if changed_ids is None or time.monotonic() > self._next_poll_time:
+                changed_ids, self._next_poll_time = list(self._waiters), time.monotonic() + 1
+            ids = list(self._waiters.keys() & changed_ids)
+            for item in await self._retry_call(self._driver.get_migrations, ids) if ids else ():
                 if item.state == "aborted":
                     raise RuntimeError(f"a migration was aborted: {item}")
                 if item.state == "completed":

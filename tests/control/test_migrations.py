@@ -12,7 +12,9 @@ from hitless_cloud.services.messages import (
 )
 from hitless_cloud.services.store import operations, reservations
 from hitless_cloud.services.store.migration_state import MigrationRow
+from hitless_cloud.services.store.migrations import HAS_DUE_MIGRATIONS_SQL
 from tests.support.control_plane import cordon_node, get_guests, report_guest, start_migration
+from tests.support.waiting import wait_until
 
 
 class Fleet:
@@ -42,6 +44,10 @@ class Fleet:
 
     async def confirm_routes(self):
         await self.network.call(ReportRoutes((await self.network.call(WatchRoutes(-1))).revision))
+        # The conductor applies a report's effects after its acknowledgement.
+        await wait_until(
+            lambda: self.cloud.database.fetch_value(f"SELECT NOT {HAS_DUE_MIGRATIONS_SQL}")
+        )
 
     async def finish_cleanup(self):
         for link in (self.source, self.destination):

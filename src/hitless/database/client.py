@@ -18,7 +18,7 @@ from hitless.database.config import (
     LockTimeoutError,
     OutcomeUnknownError,
 )
-from hitless.database.connection import Connection
+from hitless.database.connection import Connection, quote_literal
 from hitless.database.primary import (
     BARRIER_CALL,
     BARRIER_SQL,
@@ -42,9 +42,6 @@ _MAX_OWN_BARRIER_COUNT = 4
 _ADMITTED_REQUESTS_PER_CONNECTION = 4
 _COMMIT_SQL = "; ".join(
     [*(f"SET {name} = {value}" for name, value in COMMIT_SETTINGS.items()), BARRIER_SQL, "COMMIT"]
-)
-_NOTIFY_SQL = (
-    "SELECT pg_notify(channel, payload) FROM unnest($1::text[], $2::text[]) _ (channel, payload)"
 )
 _MAX_PAYLOAD_BYTES = 7999  # PostgreSQL's limit.
 # The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
@@ -84,9 +81,18 @@ def _is_failure(connection: Connection, error: Exception) -> bool:
     return connection.is_closed() or isinstance(error, _SERVER_FAILURES)
 
 
-def _format_payload(keys: set[str]) -> str:
-    payload = "" if "" in keys else ",".join(keys)
-    return payload if len(payload.encode()) <= _MAX_PAYLOAD_BYTES else ""
+def _format_notifications(notifications: Iterable[tuple[str, Iterable[str]]]) -> list[str]:
+    """Return one statement for each channel."""
+    keys_by_channel: dict[str, set[str]] = {}
+    for channel, keys in notifications:
+        keys_by_channel.setdefault(channel, set()).update(keys)
+    statements = []
+    for channel, keys in keys_by_channel.items():
+        payload = ",".join(keys)
+        if any(not key or "," in key for key in keys) or len(payload.encode()) > _MAX_PAYLOAD_BYTES:
+            payload = ""
+        statements.append(f"SELECT pg_notify({quote_literal(channel)}, {quote_literal(payload)})")
+    return statements
 
 
 async def _handle_lock_failure(connection: Connection, error: Exception) -> LockTimeoutError:
@@ -109,7 +115,7 @@ class Database:
         self._finder = PrimaryFinder(config, session_sql)
         self._listeners: list[tuple[str, Callable[[str], None]]] = []
         self._tasks = TaskSet()
-        self._unsent_keys: dict[str, set[str]] = {}  # By channel.
+        self._unsent_notifications: set[tuple[str, tuple[str, ...]]] = set()
         self._notifier: asyncio.Task[None] | None = None
         self._request_slots = asyncio.Semaphore(
             config.pool_size * _ADMITTED_REQUESTS_PER_CONNECTION
@@ -155,19 +161,24 @@ class Database:
                 if not await primary.pass_barrier():
                     raise DatabaseUnavailableError("no quorum confirmed the read") from error
                 raise
+            notifications = _format_notifications(connection.commit_notifications)
             try:
-                await connection.execute(";".join([*connection.commit_statements, _COMMIT_SQL]))
+                statements = [*connection.commit_statements, _COMMIT_SQL, *notifications]
+                await connection.execute(";".join(statements))
             except _LOCK_FAILURES as error:  # NOTIFY and deferred triggers lock at the commit.
-                raise await _handle_lock_failure(connection, error) from error
+                may_have_committed = bool(notifications) and not connection.is_in_transaction()
+                lock_error = await _handle_lock_failure(connection, error)
+                raise (
+                    OutcomeUnknownError(str(lock_error)) if may_have_committed else lock_error
+                ) from error
             except Exception as error:
-                if not _is_failure(connection, error):
+                may_have_committed = bool(notifications) and not connection.is_in_transaction()
+                if not (may_have_committed or _is_failure(connection, error)):
                     if not await primary.pass_barrier():
                         raise DatabaseUnavailableError("no quorum confirmed the read") from error
                     raise
             else:
                 if not connection.is_closed():
-                    for notification in connection.commit_notifications:
-                        self.notify(*notification)
                     return
             raise OutcomeUnknownError(f"{primary.address} did not confirm the commit")
 
@@ -197,21 +208,24 @@ class Database:
             DatabaseUnavailableError,
         )
 
-    async def fetch_value(self, sql: str, *arguments: object) -> Any:
+    async def fetch_value(self, sql: str, *arguments: object, is_urgent: bool = False) -> Any:
         """Like `fetch`, and return the first row's first column, or None without a row.
 
         While the pool is nearly idle, the statement commits a barrier of its own, which saves a
-        round trip and the wait for a running barrier. Under load, sharing one costs less.
+        round trip and the wait for a running barrier. Under load, sharing one costs less,
+        but a statement that `is_urgent` always has its own. Its caller must bound how many run.
         """
         primary = self._finder.primary
-        is_idle = primary is not None and len(primary.busy) < _MAX_OWN_BARRIER_COUNT
-        if is_idle:
+        has_own_barrier = is_urgent or (
+            primary is not None and len(primary.busy) < _MAX_OWN_BARRIER_COUNT
+        )
+        if has_own_barrier:
             sql = add_barrier(sql)
         rows = await self._run(
             lambda connection: connection.fetch(sql, *arguments),
             OPERATION_TIMEOUT_S,
             DatabaseUnavailableError,
-            rows_are_confirmed=is_idle,
+            rows_are_confirmed=has_own_barrier,
         )
         return rows[0][0] if rows else None
 
@@ -273,7 +287,7 @@ class Database:
         PostgreSQL commits transactions with a NOTIFY one at a time, including their waits for a
         standby. This one writes nothing and so waits for none. It can be lost, so listeners poll.
         """
-        self._unsent_keys.setdefault(channel, set()).update(keys)
+        self._unsent_notifications.add((channel, tuple(keys)))
         if self._notifier is None or self._notifier.done():
             self._notifier = self._tasks.spawn_isolated(self._send_notifications())
 
@@ -389,14 +403,14 @@ class Database:
         return ""
 
     async def _send_notifications(self) -> None:
-        while self._unsent_keys:
-            keys, self._unsent_keys = self._unsent_keys, {}
-            payloads = list(map(_format_payload, keys.values()))
+        while self._unsent_notifications:
+            sql = ";".join(_format_notifications(self._unsent_notifications))
+            self._unsent_notifications.clear()
             with contextlib.suppress(
                 OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError
             ):
                 async with self._acquire(OPERATION_TIMEOUT_S) as (_, connection):
-                    await connection.execute(_NOTIFY_SQL, list(keys), payloads)
+                    await connection.execute(sql)
 
     async def _keep_listening(self) -> None:
         while True:

@@ -33,5 +33,5 @@ class Connection(BaseConnection):
         super().__init__(*arguments, **keywords)
         # Sent in one message with COMMIT, so their locks do not last for a round trip.
         self.commit_statements: list[str] = []
-        # The arguments of `Database.notify`, which is called once the commit is confirmed.
+        # Channels and keys, as for `Database.notify`. The server sends them after the commit.
         self.commit_notifications: list[tuple[str, Iterable[str]]] = []

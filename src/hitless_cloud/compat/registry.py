@@ -157,7 +157,9 @@ class Registry:
         return is_registered
 
     async def _check_registrations(self, _: None, members: list[tuple[str, str]]) -> list[bool]:
-        nodes = await self._database.fetch_value(_MEMBER_NODES_SQL, [item[1] for item in members])
+        nodes = await self._database.fetch_value(
+            _MEMBER_NODES_SQL, [item[1] for item in members], is_urgent=True
+        )
         return [node == stored for (node, _incarnation), stored in zip(members, nodes, strict=True)]
 
     def is_fenced(self, incarnation: str) -> bool:

@@ -54,13 +54,15 @@ from hitless_cloud.services.store import cordons, ledger, operations, reservatio
 from hitless_cloud.services.store.cordons import CordonChange
 from hitless_cloud.services.store.group_commit import GroupCommitter
 from hitless_cloud.services.store.host_revisions import HostRevisions
+from hitless_cloud.services.store.migration_state import MigrationRow
 from hitless_cloud.services.store.reservations import Reservation
-from hitless_cloud.services.store.transactions import LEDGER_CHANNEL
+from hitless_cloud.services.store.transactions import HOSTS_KEY, LEDGER_CHANNEL
 
 DRAIN_TIMEOUT_S = 3.0  # The orchestrator repeats the call for 25 s, and must pause within 30 s.
 _TRANSACTION_TIMEOUT_S = 10.0
 _POLL_INTERVAL_S = 0.02
 _MAX_EXCHANGE_BATCH_SIZE = 100
+_MAX_CHANGED_KEY_COUNT = 1000
 _FENCE_LOCK = 0x6665_6E63
 _REMOVED_NODES_SQL = f"""
 SELECT json_build_object(
@@ -112,7 +114,8 @@ class BuiltinDriver:
         self._epoch = 0
         self._roles: dict[str, str] = {}
         self._changed = asyncio.Event()
-        self._database.listen(LEDGER_CHANNEL, lambda _: self._changed.set())
+        self._changed_keys: set[str] = set()  # Of LEDGER_CHANNEL.
+        self._database.listen(LEDGER_CHANNEL, self._record_change)
 
     async def warm_up(self) -> None:
         await self._database.refresh_connections()
@@ -276,22 +279,17 @@ class BuiltinDriver:
 
     async def list_migrations(self, migration_ids: Collection[str] = ()) -> list[Migration]:
         rows = await operations.list_migrations(self._database, migration_ids)
-        return [
-            Migration(
-                Move(row.id, row.guest_id, row.source, row.destination),
-                operations.get_migration_state(row),
-                row.copied_mib,
-                row.link_mib_per_s,
-                row.reason,
-                row.detail,
-                has_switched=row.phase in ("switched", "completed"),
-            )
-            for row in rows
-        ]
+        return list(map(_describe_migration, rows))
 
-    async def wait_for_change(self, timeout_s: float) -> None:
+    async def get_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
+        rows = await operations.get_migrations(self._database, migration_ids)
+        return list(map(_describe_migration, rows))
+
+    async def wait_for_change(self, timeout_s: float) -> Collection[str] | None:
         await wait_for_event(self._changed, timeout_s)
         self._changed.clear()
+        keys, self._changed_keys = self._changed_keys, set()
+        return None if "" in keys else keys - {HOSTS_KEY}
 
     async def remove_member(self, node: str, component: str) -> None:
         async with self._change() as connection:
@@ -328,6 +326,12 @@ class BuiltinDriver:
         async with self._change(timeout_s) as connection:
             await connection.execute(USE_TABLES_SQL)
             yield connection
+
+    def _record_change(self, payload: str) -> None:
+        self._changed_keys.update(payload.split(","))
+        if len(self._changed_keys) > _MAX_CHANGED_KEY_COUNT:  # Nothing is waiting for changes.
+            self._changed_keys = {""}
+        self._changed.set()
 
     async def _wait_for_batches(self) -> None:
         for batches in (self._starts, self._cordons, self._exchanges):
@@ -381,6 +385,18 @@ class BuiltinDriver:
         if node not in self._roles:
             await self.list_nodes()
         return self._roles.get(node, "")
+
+
+def _describe_migration(row: MigrationRow) -> Migration:
+    return Migration(
+        Move(row.id, row.guest_id, row.source, row.destination),
+        operations.get_migration_state(row),
+        row.copied_mib,
+        row.link_mib_per_s,
+        row.reason,
+        row.detail,
+        has_switched=row.phase in ("switched", "completed"),
+    )
 
 
 @contextlib.contextmanager

@@ -1,9 +1,11 @@
 """The members of a hollow host. Each has a real link, and reports all requested work as done."""
 
+import asyncio
 import secrets
 import ssl
 
 from hitless.protocol.node_api import ProcessStatus
+from hitless.rpc.peer import RemoteError
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.link import ConductorLink
@@ -56,6 +58,10 @@ class HollowMember:
         self._revision = -1
         self._guest_reports: set[GuestReport] = set()
         self._rules_revisions: set[tuple[str, int]] = set()
+        self._unsent_guests: dict[str, GuestReport] = {}
+        self._unsent_volume_ids: set[str] = set()
+        self._unsent_rules: dict[str, int] = {}
+        self._report_due = asyncio.Event()
         self._tasks = TaskSet()
 
     def get_status(self) -> ProcessStatus:
@@ -65,9 +71,11 @@ class HollowMember:
     def start_serving(self) -> None:
         self._is_serving = True
         if self._component == "compute_agent":
-            self._tasks.spawn(repeat_forever(self._report_guests))
+            self._tasks.spawn(repeat_forever(self._watch_guests))
+            self._tasks.spawn(repeat_forever(self._send_report))
         elif self._component == "network_agent":
-            self._tasks.spawn(repeat_forever(self._report_ports))
+            self._tasks.spawn(repeat_forever(self._watch_ports))
+            self._tasks.spawn(repeat_forever(self._send_report))
         else:
             self._revision = 0  # It watches nothing.
 
@@ -78,16 +86,16 @@ class HollowMember:
         await self._tasks.cancel()
         await self.link.close()
 
-    async def _report_guests(self) -> None:
+    async def _watch_guests(self) -> None:
         state = await self.link.call(messages.WatchHost(self._revision))
         if state.revision > self._revision:
             reports = {build_guest_report(self._host, guest) for guest in state.guests}
-            volume_ids = tuple(volume.volume_id for volume in state.erased_volumes)
-            if (changed := tuple(reports - self._guest_reports)) or volume_ids:
-                await self.link.call(messages.ReportGuests(changed, volume_ids))
+            self._unsent_guests |= {item.guest_id: item for item in reports - self._guest_reports}
+            self._unsent_volume_ids.update(volume.volume_id for volume in state.erased_volumes)
             self._revision, self._guest_reports = state.revision, reports
+            self._report_due.set()
 
-    async def _report_ports(self) -> None:
+    async def _watch_ports(self) -> None:
         state = await self.link.call(messages.WatchPorts(self._revision))
         if state.revision > self._revision:
             revisions = {(port.guest_id, port.rules_revision) for port in state.ports}
@@ -95,6 +103,28 @@ class HollowMember:
             incoming = {
                 (port.guest_id, port.rules_revision) for port in state.ports if port.incoming
             }
-            if changed := dict(revisions - self._rules_revisions | incoming):
-                await self.link.call(messages.ReportPorts(changed))
+            self._unsent_rules.update(revisions - self._rules_revisions | incoming)
             self._revision, self._rules_revisions = state.revision, revisions
+            self._report_due.set()
+
+    async def _send_report(self) -> None:
+        """Like a real agent, it goes on watching while a report is unanswered."""
+        guests, volume_ids, rules = (
+            dict(self._unsent_guests),
+            set(self._unsent_volume_ids),
+            self._unsent_rules,
+        )
+        if guests or volume_ids:
+            await self.link.call(messages.ReportGuests(tuple(guests.values()), tuple(volume_ids)))
+            self._unsent_guests = dict(self._unsent_guests.items() - guests.items())
+            self._unsent_volume_ids -= volume_ids
+        elif rules:
+            self._unsent_rules = {}
+            try:
+                await self.link.call(messages.ReportPorts(rules))
+            except RemoteError:
+                self._unsent_rules = rules | self._unsent_rules
+                raise
+        else:
+            self._report_due.clear()
+            await self._report_due.wait()

@@ -22,7 +22,11 @@ from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.api.batches import StatementBatches
 from hitless_cloud.services.api.resources import ErrorDetail, NoParameters, PageQuery
 from hitless_cloud.services.api.response_quota import ResponseQuota
-from hitless_cloud.services.store.transactions import DESIRED_STATE_CHANNEL, LEDGER_CHANNEL
+from hitless_cloud.services.store.transactions import (
+    DESIRED_STATE_CHANNEL,
+    HOSTS_KEY,
+    LEDGER_CHANNEL,
+)
 
 ERROR_STATUSES = {
     "invalid_request": 400,
@@ -192,8 +196,8 @@ class Call:
     async def write_guest(self, expressions: str, *arguments: object, **options: Any) -> str:
         """Like `write`, for `expressions` that advance revisions after SUPPRESS_NOTIFY_CALL."""
         body = await self.write(expressions, *arguments, **options)
-        for channel in (DESIRED_STATE_CHANNEL, LEDGER_CHANNEL):
-            self.database.notify(channel)
+        self.database.notify(DESIRED_STATE_CHANNEL)
+        self.database.notify(LEDGER_CHANNEL, [HOSTS_KEY])
         return body
 
     async def _write_once(

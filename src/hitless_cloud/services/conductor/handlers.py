@@ -13,7 +13,7 @@ from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.messages import Acknowledgement, HostState, PortState, RouteState
 from hitless_cloud.services.store import desired_state, unlisted_guests, unverified_volumes
-from hitless_cloud.services.store.reports import Report, ReportRecorder, is_already_recorded
+from hitless_cloud.services.store.reports import Report, ReportRecorder
 from hitless_cloud.services.store.transactions import ROUTES_KEY
 
 
@@ -29,7 +29,7 @@ class AgentRequests:
         self._network = network
         self._tracker = RevisionTracker(database, network.private_network)
         self._states = desired_state.StateReader(database)
-        self._reports = ReportRecorder(database)
+        self._reports = ReportRecorder(database, tasks)
         self._sent_ports = weakref.WeakKeyDictionary[Peer, PortState]()
         tasks.spawn(self._tracker.follow_revisions())
         self.handlers: RequestHandlers = {
@@ -91,14 +91,12 @@ class AgentRequests:
         role = "network" if isinstance(report, messages.ReportRoutes) else "host"
         node = _authorize_node(peer, role)
         try:
-            async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                if isinstance(report, messages.ReportGuests):
+            if isinstance(report, messages.ReportGuests):
+                async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
                     await self._record_unlisted(node, report)
-                if await is_already_recorded(self._database, node, report):
-                    return Acknowledgement()
+            await self._reports.record_report(node, report)
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
-        await self._reports.record_report(node, report)
         return Acknowledgement()
 
     async def _record_unlisted(self, host: str, report: messages.ReportGuests) -> None:

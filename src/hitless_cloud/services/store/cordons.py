@@ -36,7 +36,7 @@ async def set_cordons(
 ) -> None:
     """The transaction must hold `format_cordon_locks`, and can lock nothing afterwards."""
     await connection.execute(_SET_CORDONS_SQL, *map(list, zip(*changes, strict=True)))
-    connection.commit_notifications.append((transactions.LEDGER_CHANNEL, [""]))
+    connection.commit_notifications.append((transactions.LEDGER_CHANNEL, [transactions.HOSTS_KEY]))
     if not are_hosts:
         keys = [transactions.ROUTES_KEY, *(change.node for change in changes)]
         connection.commit_notifications.append((transactions.DESIRED_STATE_CHANNEL, keys))

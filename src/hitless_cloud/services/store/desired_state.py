@@ -105,7 +105,7 @@ SELECT ARRAY(
         ELSE ({_bind_request(_PORT_STATE_SQL)}) END::text
     FROM unnest((SELECT $1::text[]), (SELECT $2::text[]::jsonb[]))
     WITH ORDINALITY request (host, revisions) ORDER BY ordinality)"""
-_MAX_BATCH_SIZE, _BATCH_CONCURRENCY, _MAX_BATCH_DELAY_S = 16, 2, 0.1
+_MAX_BATCH_SIZE, _BATCH_CONCURRENCY, _MAX_BATCH_DELAY_S = 16, 3, 0.1
 _RULE_PAGE_SQL = "SELECT id::text, rules FROM guests WHERE id = ANY ($1)"
 _APPLIED_RULES_SQL = """
 SELECT id::text, applied_rules_revision FROM guests
@@ -164,7 +164,7 @@ class StateReader:
 
     async def _fetch_states(self, _: None, requests: list[tuple[str, str | None]]) -> list[str]:
         states: list[str] = await self.database.fetch_value(
-            _STATES_SQL, *zip(*requests, strict=True)
+            _STATES_SQL, *zip(*requests, strict=True), is_urgent=True
         )
         return states
 
@@ -238,7 +238,9 @@ async def load_route_state(
 
     Each such route has a later revision, so the next request returns it again.
     """
-    content = await database.fetch_value(_ROUTE_STATE_SQL, after_revision, ROUTE_PAGE_SIZE, node)
+    content = await database.fetch_value(
+        _ROUTE_STATE_SQL, after_revision, ROUTE_PAGE_SIZE, node, is_urgent=True
+    )
     state = msgspec.json.decode(content, type=RouteState)
     if len(state.routes) < ROUTE_PAGE_SIZE:
         return state

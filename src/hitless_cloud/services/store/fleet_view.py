@@ -81,11 +81,9 @@ class FleetView:
             self._unresponsive_hosts -= {
                 *await ledger.list_responsive_hosts(connection, self._unresponsive_hosts)
             }
-        group_hosts = await ledger.load_relevant_hosts(
-            connection, [item.guest for item in pending], ()
-        )
+        groups = await ledger.load_capacity(connection, [item.guest for item in pending], ())
         occupants = collections.defaultdict(list)  # The hosts of each group.
-        for host in group_hosts:
+        for host in groups.hosts.values():
             for group_id in {guest.group_id for guest in (*host.guests, *host.incoming)}:
                 occupants[group_id].append(host)
         proposals = {}
@@ -126,11 +124,10 @@ class FleetView:
 
     async def _load_hosts(self, connection: Connection, names: list[str]) -> None:
         # The revisions are read first, so a change between these statements is loaded again.
-        hosts = await ledger.load_hosts(connection, names, ())
-        free_slots = await ledger.count_free_slots(connection, names)
+        capacity = await ledger.load_capacity(connection, (), names)
         counts = {row[0]: row[1] for row in await connection.fetch(_GUEST_COUNTS_SQL, names)}
-        for host in hosts:
-            self._index.put_host(host, free_slots[host.name])
+        for host in capacity.hosts.values():
+            self._index.put_host(host, capacity.free_slots[host.name])
             self._revisions[host.name] = host.revision
             self._guest_counts[host.name] = msgspec.json.decode(counts.get(host.name, "{}"))
 

@@ -47,11 +47,14 @@ class GroupCommitter(Generic[BatchT]):
             pass
 
     async def _commit_batch(self, batch: BatchT) -> None:
-        async with self._commit_lock, contextlib.AsyncExitStack() as stack:
+        """BEGIN overlaps the previous batch's commit."""
+        # The outer stack ends last, so the commit lock lasts until the transaction has ended.
+        async with contextlib.AsyncExitStack() as locks, contextlib.AsyncExitStack() as stack:
             try:
                 transaction = self._begin_transaction(first_sql=SHARED_LOCK_SQL)
                 connection = await stack.enter_async_context(transaction)
+                await locks.enter_async_context(self._commit_lock)
             finally:
-                self._open_batch = None  # Changes that arrive during BEGIN still join this batch.
+                self._open_batch = None
             async with change_ledger(connection, lock_sql="") as change:
                 await self._apply_batch(change, batch)

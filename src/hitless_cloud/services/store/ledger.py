@@ -14,7 +14,7 @@ from hitless.database.client import Connection
 from hitless.placement import rules
 from hitless.placement.model import Guest, Host
 from hitless_cloud.services import limits
-from hitless_cloud.services.store.transactions import LedgerChange
+from hitless_cloud.services.store.transactions import LEDGER_CHANNEL, LedgerChange
 
 SCHEDULER_CHANNEL = "scheduler_work"
 
@@ -37,7 +37,7 @@ GUEST_JSON = """json_build_object(
 # For a planner, a guest stays on the source until its migration has finished.
 # A probe guest is listed only as a member of its group, with which the driver tests anti-affinity.
 # A removed host is listed only beside groups, whose members it may still run, and takes no guest.
-HOSTS_SQL = f"""
+_SELECT_HOSTS_SQL = f"""
 SELECT json_build_object(
     'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
     'claimed_mib', (
@@ -46,7 +46,7 @@ SELECT json_build_object(
     'cordons', CASE WHEN removed THEN '{{removed}}' ELSE cordons END,
     'preferred', preferred, 'revision', ledger_revision,
     'migration_mib_per_s', migration_mib_per_s, 'rack_uplink_mib_per_s', rack_uplink_mib_per_s,
-    'guests', coalesce(guests, '[]'), 'incoming', coalesce(incoming, '[]'))
+    'guests', coalesce(guests, '[]'), 'incoming', coalesce(incoming, '[]')), name
 FROM nodes n JOIN node_state USING (name), LATERAL (
     SELECT json_agg(guest) FILTER (WHERE destination IS DISTINCT FROM n.name) AS guests,
            json_agg(guest) FILTER (WHERE destination = n.name) AS incoming
@@ -60,18 +60,19 @@ FROM nodes n JOIN node_state USING (name), LATERAL (
         ORDER BY g.key
     ) listed
 ) lists
-WHERE role = 'host' AND (NOT removed OR cardinality($2) > 0)
-  AND ($1::text[] IS NULL OR name = ANY ($1))
-ORDER BY name"""
+WHERE role = 'host' AND (NOT removed OR cardinality($2) > 0)"""
+HOSTS_SQL = f"{_SELECT_HOSTS_SQL} AND ($1::text[] IS NULL OR name = ANY ($1)) ORDER BY name"
 
-_FREE_SLOTS_SQL = f"""
-SELECT name, (
-    SELECT least($2 - count(*) FILTER (WHERE {HOLDS_CLAIM}), $3 - count(*))
-    FROM guests g WHERE host = name OR spare_host = name)
-FROM unnest($1::text[]) name"""
+_FREE_SLOTS_SQL = f"""(
+    SELECT least($3 - count(*) FILTER (WHERE {HOLDS_CLAIM}), $4 - count(*))
+    FROM guests g WHERE host = name OR spare_host = name)"""
 
-_GROUP_HOSTS_SQL = """
-SELECT ARRAY(SELECT unnest(ARRAY[host, spare_host]) FROM guests WHERE group_id = ANY ($1))"""
+# The hosts $1 and those of the groups $2, with only these groups' guests, and their free slots.
+_CAPACITY_SQL = f"""
+SELECT description, {_FREE_SLOTS_SQL} FROM (
+    {_SELECT_HOSTS_SQL} AND name = ANY ($1::text[] || ARRAY(
+        SELECT unnest(ARRAY[host, spare_host]) FROM guests WHERE group_id = ANY ($2)))
+) hosts (description, name)"""
 
 # A component without any member, as after `member remove`, is as absent as an unreachable one.
 # Only those that some node has are required, since a release may drop one.
@@ -93,7 +94,7 @@ UNLISTED_TENANT = "hitless:unlisted"  # The API creates no tenant whose name has
 _DELETE_GUESTS_SQL = f"""
 WITH removed AS (
     DELETE FROM guests WHERE id = ANY ($1)
-    RETURNING id, tenant, volume_id, host, spare_host, address, floating_address
+    RETURNING id, tenant, volume_id, host, spare_host, address, floating_address, migration_id
 ), detached AS (
     UPDATE volumes SET deleted = delete_with_server,
         server_id = CASE WHEN removed.tenant = '{UNLISTED_TENANT}' THEN (
@@ -105,7 +106,7 @@ WITH removed AS (
                           source_finished = true, destination_finished = true, finished = true
     FROM removed WHERE guest_id = removed.id AND NOT finished
 )
-SELECT host, spare_host, address, floating_address FROM removed"""
+SELECT host, spare_host, address, floating_address, migration_id FROM removed"""
 
 _host_decoder = msgspec.json.Decoder(Host)
 
@@ -122,13 +123,6 @@ async def load_hosts(
 
 def decode_hosts(rows: Iterable[asyncpg.Record]) -> list[Host]:
     return [_host_decoder.decode(row[0]) for row in rows]
-
-
-async def count_free_slots(connection: Connection, names: Iterable[str]) -> dict[str, int]:
-    """Return how many more guests each host can be sent. Every claim but a probe's needs a slot."""
-    maximums = limits.MAX_CLAIM_COUNT_PER_HOST, limits.MAX_ROW_COUNT_PER_HOST
-    rows = await connection.fetch(_FREE_SLOTS_SQL, list(set(names)), *maximums)
-    return {row[0]: row[1] for row in rows}
 
 
 async def list_responsive_hosts(
@@ -150,7 +144,7 @@ class Capacity:
 
     def __init__(self, hosts: Iterable[Host], free_slots: Mapping[str, int]) -> None:
         self.hosts = {host.name: host for host in hosts}
-        self.free_slots = dict(free_slots)
+        self.free_slots = dict(free_slots)  # Every claim but a probe's needs a slot.
 
     def copy(self) -> "Capacity":
         return Capacity(self.hosts.values(), self.free_slots)
@@ -195,19 +189,17 @@ def add_claim(host: Host, guest: Guest) -> Host:
 async def load_capacity(
     connection: Connection, guests: Collection[Guest], host_names: Collection[str]
 ) -> Capacity:
-    """The result stays valid while the claim locks of `host_names` and of the groups are held."""
-    hosts = await load_relevant_hosts(connection, guests, host_names)
-    return Capacity(hosts, await count_free_slots(connection, host_names))
+    """Load what placing `guests` on `host_names` depends on: those, and their groups' hosts.
 
-
-async def load_relevant_hosts(
-    connection: Connection, guests: Collection[Guest], host_names: Collection[str]
-) -> list[Host]:
-    """Load what placing `guests` on `host_names` depends on: those, and their groups' hosts."""
-    names = set(host_names)
-    if group_ids := {guest.group_id for guest in guests if guest.group_id}:
-        names.update(filter(None, await connection.fetchval(_GROUP_HOSTS_SQL, list(group_ids))))
-    return await load_hosts(connection, names, group_ids) if names else []
+    The result stays valid while the claim locks of `host_names` and of the groups are held.
+    """
+    group_ids = {guest.group_id for guest in guests if guest.group_id}
+    if not (host_names or group_ids):
+        return Capacity((), {})
+    maximums = limits.MAX_CLAIM_COUNT_PER_HOST, limits.MAX_ROW_COUNT_PER_HOST
+    rows = await connection.fetch(_CAPACITY_SQL, list(host_names), list(group_ids), *maximums)
+    hosts = decode_hosts(rows)
+    return Capacity(hosts, {host.name: row[1] for host, row in zip(hosts, rows, strict=True)})
 
 
 async def delete_guests(change: LedgerChange, guest_ids: Sequence[object]) -> None:
@@ -216,3 +208,5 @@ async def delete_guests(change: LedgerChange, guest_ids: Sequence[object]) -> No
         change.notified_hosts.add(row["host"])
         change.changed_hosts.add(row["spare_host"])
         change.withdrawn_addresses[row["address"]] = row["floating_address"]
+        if row["migration_id"]:
+            change.connection.commit_notifications.append((LEDGER_CHANNEL, [row["migration_id"]]))

@@ -17,9 +17,13 @@ from hitless_cloud.services.store.transactions import SHARED_LOCK_SQL, LedgerCha
 MigrationLimits = dict[str, tuple[float, float]]  # link_mib_per_s and max_throttle_ratio, by ID.
 
 # A condition with OR would use a bitmap scan, which never marks an index's dead entries.
-LIST_MIGRATIONS_SQL = f"""
+_LIST_MIGRATIONS_SQL = f"""
 {migrations.SELECT_MIGRATIONS_SQL} WHERE NOT finished
 UNION ALL {migrations.SELECT_MIGRATIONS_SQL} WHERE finished AND id = ANY ($1) ORDER BY id"""
+
+_GET_MIGRATIONS_SQL = f"""
+SELECT ARRAY(
+    SELECT m FROM ({migrations.SELECT_MIGRATIONS_SQL} WHERE id = ANY ($1) ORDER BY id) m)"""
 
 _IS_DRAINED_SQL = f"""
 SELECT cordons <> '{{}}' AND applied_route_revision >= coalesce(drain_route_revision, -1)
@@ -59,7 +63,7 @@ async def get_host(connection: Connection, name: str) -> Host | None:
 
 
 async def start_migrations(change: LedgerChange, limits: MigrationLimits) -> None:
-    async with edit_migrations(change, limits) as rows:
+    with migrations.edit_locked(change, await migrations.lock_migrations(change, limits)) as rows:
         for row in rows.values():
             if row.phase == "reserved" and not row.is_guest_movable:
                 row.request_abort("cancelled", "the guest was deleted or pinned, or has exited")
@@ -81,8 +85,13 @@ async def list_migrations(
     """Return every unfinished migration, and those in `migration_ids`."""
     return [
         MigrationRow(*row)
-        for row in await connection.fetch(LIST_MIGRATIONS_SQL, list(migration_ids))
+        for row in await connection.fetch(_LIST_MIGRATIONS_SQL, list(migration_ids))
     ]
+
+
+async def get_migrations(database: Database, migration_ids: Collection[str]) -> list[MigrationRow]:
+    rows = await database.fetch_value(_GET_MIGRATIONS_SQL, list(migration_ids), is_urgent=True)
+    return [MigrationRow(*row) for row in rows]
 
 
 def get_migration_state(

@@ -1,6 +1,6 @@
 """Records agents' reports, many in one transaction. A host can change only its own guests."""
 
-import asyncio
+import contextlib
 import dataclasses
 import uuid
 from collections.abc import Mapping, Sequence
@@ -8,6 +8,9 @@ from collections.abc import Mapping, Sequence
 import asyncpg
 
 from hitless.database.client import BARRIER_CALL, Database
+from hitless.rpc.batcher import Batcher
+from hitless.rpc.tasks import TaskSet
+from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
 from hitless_cloud.services.messages import (
     EventKind,
     GuestReport,
@@ -18,7 +21,7 @@ from hitless_cloud.services.messages import (
 )
 from hitless_cloud.services.store import history, ledger, migrations, routes, unverified_exits
 from hitless_cloud.services.store.group_commit import GroupCommitter
-from hitless_cloud.services.store.transactions import LedgerChange, lock_guests
+from hitless_cloud.services.store.transactions import LEDGER_LOCK_KEY, LedgerChange
 
 # A report can arrive after a later one, so a state only advances. `_record_exits` ends a
 # running guest.
@@ -58,19 +61,36 @@ DELETE FROM volumes WHERE id = ANY (ARRAY(
     ORDER BY id FOR UPDATE OF volumes))
 RETURNING erasing_host"""
 
-_APPLIED_RULES_SQL = """
-UPDATE guests g SET
-    applied_rules_revision = greatest(applied_rules_revision, r.on_host),
-    spare_applied_rules_revision = greatest(spare_applied_rules_revision, r.on_spare_host)
-FROM (
-    SELECT id, max(revision) FILTER (WHERE node = host),
-               max(revision) FILTER (WHERE node = spare_host)
-    FROM unnest($1::text[], $2::uuid[], $3::bigint[]) r (node, id, revision) JOIN guests USING (id)
-    WHERE revision <= rules_revision GROUP BY id
-) r (id, on_host, on_spare_host)
-WHERE g.id = r.id
-  AND (r.on_host > applied_rules_revision OR r.on_spare_host > spare_applied_rules_revision)
-RETURNING (SELECT id FROM migrations WHERE id = g.migration_id AND phase = 'switched')"""
+# One statement, so that it holds its locks only for its commit. A report that repeats the stored
+# revisions takes none. Returns whether a route may have waited for these rules.
+_APPLIED_RULES_SQL = f"""
+WITH reports AS MATERIALIZED (
+    SELECT * FROM unnest((SELECT $1::text[]), (SELECT $2::uuid[]), (SELECT $3::bigint[]))
+        r (node, id, revision)
+), due AS MATERIALIZED (
+    SELECT id FROM reports r WHERE (
+        SELECT r.revision > CASE node WHEN host THEN applied_rules_revision
+                                      WHEN spare_host THEN spare_applied_rules_revision END
+        FROM guests WHERE id = r.id)
+), locked AS MATERIALIZED (
+    SELECT id, host, spare_host, rules_revision FROM guests WHERE id = ANY ((
+        SELECT ARRAY(TABLE due) WHERE CASE WHEN EXISTS (TABLE due)
+            THEN pg_advisory_xact_lock_shared({LEDGER_LOCK_KEY}) IS NOT NULL END)::uuid[])
+    ORDER BY id FOR NO KEY UPDATE
+), recorded AS (
+    UPDATE guests g SET
+        applied_rules_revision = greatest(applied_rules_revision, r.on_host),
+        spare_applied_rules_revision = greatest(spare_applied_rules_revision, r.on_spare_host)
+    FROM (
+        SELECT id, max(revision) FILTER (WHERE node = host),
+                   max(revision) FILTER (WHERE node = spare_host)
+        FROM reports JOIN locked USING (id) WHERE revision <= rules_revision GROUP BY id
+    ) r (id, on_host, on_spare_host)
+    WHERE g.id = r.id AND g.id = ANY (ARRAY(TABLE due))
+    RETURNING host, migration_id)
+SELECT EXISTS (
+    SELECT FROM recorded WHERE host = (SELECT destination FROM migrations WHERE id = migration_id)
+), {BARRIER_CALL}"""
 
 # It needs no lock, as the revision only advances. It returns whether guests and migrations may wait
 # for a route. Those that this report confirms have committed before the node saw their route.
@@ -87,11 +107,6 @@ JOIN unnest($2::uuid[], $3::text[], $4::float8[], $5::float8[]) r (id, state, ra
 WHERE host = $1 AND (g.state <> r.state OR (r.rate IS NOT NULL
     AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size))) LIMIT 1"""
 
-_CHANGES_RULES_SQL = """
-SELECT FROM guests JOIN unnest($2::uuid[], $3::bigint[]) r (id, revision) USING (id)
-WHERE (host = $1 AND revision > applied_rules_revision)
-   OR (spare_host = $1 AND revision > spare_applied_rules_revision) LIMIT 1"""
-
 Report = ReportGuests | ReportPorts | ReportRoutes
 
 
@@ -101,35 +116,25 @@ class ReportBatch:
     events: dict[tuple[str, uuid.UUID], EventKind] = dataclasses.field(default_factory=dict)
     migrations: list[tuple[str, MigrationReport, bool]] = dataclasses.field(default_factory=list)
     erased_volumes: list[tuple[str, uuid.UUID]] = dataclasses.field(default_factory=list)
-    applied_rules: list[tuple[str, uuid.UUID, int]] = dataclasses.field(default_factory=list)
 
-    def add_report(self, node: str, report: Report) -> None:
+    def add_report(self, node: str, report: ReportGuests) -> None:
         """Raises ValueError, and adds nothing, for a report that could fail the whole batch."""
-        match report:
-            case ReportGuests():
-                guests = {(node, _parse_guest_id(guest)): guest for guest in report.guests}
-                events = {(node, uuid.UUID(event.guest_id)): event.kind for event in report.events}
-                self.erased_volumes += [(node, uuid.UUID(id)) for id in report.erased_volume_ids]
-                # A guest's latest report or event replaces the earlier ones.
-                for key in guests:
-                    self.events.pop(key, None)
-                for key in events:
-                    self.guests.pop(key, None)
-                self.guests |= guests
-                self.events |= events
-                self.migrations += [
-                    (node, migration, guest.state == "exited")
-                    for guest in report.guests
-                    if (migration := guest.migration)
-                    and (migration.status != "copying" or migration.copied_mib)
-                ]
-            case ReportPorts():
-                self.applied_rules += [
-                    (node, uuid.UUID(guest_id), _check_revision(revision))
-                    for guest_id, revision in report.applied_rules_revisions.items()
-                ]
-            case ReportRoutes():
-                _check_revision(report.applied_revision)
+        guests = {(node, _parse_guest_id(guest)): guest for guest in report.guests}
+        events = {(node, uuid.UUID(event.guest_id)): event.kind for event in report.events}
+        self.erased_volumes += [(node, uuid.UUID(id)) for id in report.erased_volume_ids]
+        # A guest's latest report or event replaces the earlier ones.
+        for key in guests:
+            self.events.pop(key, None)
+        for key in events:
+            self.guests.pop(key, None)
+        self.guests |= guests
+        self.events |= events
+        self.migrations += [
+            (node, migration, guest.state == "exited")
+            for guest in report.guests
+            if (migration := guest.migration)
+            and (migration.status != "copying" or migration.copied_mib)
+        ]
 
     def list_events(self, *kinds: EventKind) -> list[tuple[str, uuid.UUID]]:
         """Return the host and the guest's ID of each event of `kinds`."""
@@ -152,77 +157,99 @@ def _parse_guest_id(report: GuestReport) -> uuid.UUID:
     return uuid.UUID(report.guest_id)
 
 
-async def is_already_recorded(database: Database, node: str, report: Report) -> bool:
-    """Recognize a restarted agent's first report without a transaction or a lock.
+class ReportRecorder:
+    """Reports of one type that arrive during a commit share the next transaction."""
 
-    Raises ValueError for an invalid `report`.
-    """
-    batch = ReportBatch()
-    batch.add_report(node, report)
-    if batch == ReportBatch():
-        return not isinstance(report, ReportRoutes)
-    rows: list[tuple[object, ...]]
-    if batch.applied_rules:
-        sql, rows = _CHANGES_RULES_SQL, [row[1:] for row in batch.applied_rules]
-    elif (
-        batch.guests
-        and not (batch.events or batch.migrations or batch.erased_volumes)
-        and all(guest.state == "running" for guest in batch.guests.values())
-    ):
-        sql = _CHANGES_GUESTS_SQL
+    def __init__(self, database: Database, tasks: TaskSet) -> None:
+        self._database, self._tasks = database, tasks
+        begin = database.transaction
+        self._guests = GroupCommitter(begin, ReportBatch, _record_batch)
+        self._ports = Batcher(self._record_rules, concurrency=2)
+        # These start after a report's commit, so the last of several reports sees them all.
+        self._first_routes = GroupCommitter(
+            begin, object, lambda change, _: routes.mark_routed_guests(change)
+        )
+        self._due_migrations = GroupCommitter(
+            begin, object, lambda change, _: migrations.advance_due_migrations(change)
+        )
+
+    async def record_report(self, node: str, report: Report) -> None:
+        """Raises ValueError for an invalid `report`, and then records nothing."""
+        match report:
+            case ReportGuests():
+                if not await self._is_already_recorded(node, report):
+                    await self._guests.commit_change(lambda batch: batch.add_report(node, report))
+            case ReportPorts():
+                rows = [
+                    (node, uuid.UUID(guest_id), _check_revision(revision))
+                    for guest_id, revision in report.applied_rules_revisions.items()
+                ]
+                await self._ports.submit(None, rows)
+            case ReportRoutes():
+                await self._record_routes(node, _check_revision(report.applied_revision))
+
+    async def _is_already_recorded(self, node: str, report: ReportGuests) -> bool:
+        """Recognize a restarted agent's first report without a transaction or a lock."""
+        batch = ReportBatch()
+        batch.add_report(node, report)
         rows = [
             (guest_id, guest.state, guest.dirty_mib_per_s, guest.working_set_mib)
             for (_, guest_id), guest in batch.guests.items()
         ]
-    else:
-        return False
-    return not await database.fetch(sql, node, *map(list, zip(*rows, strict=True)))
+        if (
+            batch.events
+            or batch.migrations
+            or batch.erased_volumes
+            or any(row[1] != "running" for row in rows)
+        ):
+            return False
+        if not rows:
+            return True
+        async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+            return not await self._database.fetch(
+                _CHANGES_GUESTS_SQL, node, *zip(*rows, strict=True)
+            )
 
-
-class ReportRecorder:
-    """Reports of one type that arrive during a commit share the next transaction."""
-
-    def __init__(self, database: Database) -> None:
-        self._database = database
-        begin = database.transaction
-        self._guests = GroupCommitter(begin, ReportBatch, _record_batch)
-        self._ports = GroupCommitter(begin, ReportBatch, _record_batch)
-        # These start after a route report's commit, so the last of several reports sees them all.
-        self._route_waiters = (
-            GroupCommitter(begin, object, lambda change, _: routes.mark_routed_guests(change)),
-            GroupCommitter(
-                begin, object, lambda change, _: migrations.advance_due_migrations(change)
-            ),
+    async def _record_rules(
+        self, _: None, reports: list[list[tuple[str, uuid.UUID, int]]]
+    ) -> list[None]:
+        columns = [[row[index] for rows in reports for row in rows] for index in range(3)]
+        [(has_switched_guest, _barrier)] = await self._database.execute_with_barrier(
+            _APPLIED_RULES_SQL, *columns
         )
-
-    async def record_report(self, node: str, report: Report) -> None:
-        if isinstance(report, ReportRoutes):
-            await self._record_routes(node, report.applied_revision)
-        else:
-            committer = self._ports if isinstance(report, ReportPorts) else self._guests
-            await committer.commit_change(lambda batch: batch.add_report(node, report))
+        if has_switched_guest:
+            await self._advance_due_migrations()
+        return [None] * len(reports)
 
     async def _record_routes(self, node: str, revision: int) -> None:
         [row] = await self._database.execute_with_barrier(_APPLIED_ROUTES_SQL, node, revision)
-        due = (committer for index, committer in enumerate(self._route_waiters) if row[index])
-        await asyncio.gather(*(committer.commit_change(lambda _: None) for committer in due))
+        has_unrouted_guests, has_switched_migrations, _barrier = row
+        if has_switched_migrations:  # In a drain that is always so, and would delay every report.
+            self._tasks.spawn_isolated(self._advance_due_migrations())
+        if has_unrouted_guests:
+            await self._first_routes.commit_change(lambda _: None)
+
+    async def _advance_due_migrations(self) -> None:
+        with contextlib.suppress(ConnectionError):  # The schedulers repeat it within a second.
+            await self._due_migrations.commit_change(lambda _: None)
 
 
 async def _record_batch(change: LedgerChange, batch: ReportBatch) -> None:
-    guest_ids = {key[1] for key in (*batch.guests, *batch.events, *batch.applied_rules)}
-    stored = {row["id"]: row for row in await lock_guests(change, guest_ids)}
-    rule_rows = await _run_for_rows(change, _APPLIED_RULES_SQL, batch.applied_rules)
-    if switched_ids := [row[0] for row in rule_rows if row[0]]:
-        async with migrations.edit_migrations(change, switched_ids):
-            pass  # Their routes may have waited for these rules.
-    await _record_guests(change, batch, stored)
+    rows = await migrations.lock_guests(change, {key[1] for key in (*batch.guests, *batch.events)})
+    await _record_guests(change, batch, {row["locked_id"]: row for row in rows})
     await _record_exits(change, batch)
     await _record_failed_starts(change, batch)
-    migration_ids = {row["migration_id"] for row in stored.values()}
-    if reports := [item for item in batch.migrations if item[1].migration_id in migration_ids]:
-        await migrations.apply_reports(change, reports)
     for row_hosts in await _run_for_rows(change, _ERASED_VOLUMES_SQL, batch.erased_volumes):
         change.notified_hosts.update(row_hosts)
+    if not batch.migrations:
+        return
+    if batch.events or any(guest.state in ("exited", "deleted") for guest in batch.guests.values()):
+        # Those may have ended a migration.
+        rows = await migrations.lock_guests(change, [row["locked_id"] for row in rows])
+    with migrations.edit_locked(change, rows) as edited:
+        for host, report, has_exited in batch.migrations:
+            if (migration := edited.get(report.migration_id)) and not migration.finished:
+                migration.apply_report(host, report, has_exited=has_exited)
 
 
 async def _record_guests(

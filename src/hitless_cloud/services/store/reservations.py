@@ -7,10 +7,10 @@ from typing import NamedTuple, Protocol
 import msgspec
 
 from hitless.database.client import Connection
-from hitless.database.connection import quote_literal
+from hitless.database.connection import quote_array, quote_literal
 from hitless.placement.model import Guest
 from hitless_cloud.services.store import ledger, transactions
-from hitless_cloud.services.store.migrations import edit_migrations
+from hitless_cloud.services.store.migrations import edit_locked, lock_migrations
 from hitless_cloud.services.store.transactions import HOST_LOCK_KEY_SQL, change_ledger
 
 
@@ -50,9 +50,11 @@ FROM guests g
 WHERE id = ANY ($1::uuid[] || ARRAY(SELECT guest_id FROM migrations WHERE id = ANY ($2)))
 ORDER BY id FOR NO KEY UPDATE"""
 
-_PHASES_SQL = "SELECT id, phase FROM migrations WHERE id = ANY ($1)"
-_INCOMING_SQL = """
-SELECT id, destination FROM migrations WHERE NOT finished AND destination = ANY ($1)"""
+# The migrations $1, and the unfinished ones to the hosts $2.
+_MIGRATIONS_SQL = """
+SELECT id, phase, CASE WHEN NOT finished THEN destination END FROM migrations WHERE id = ANY ($1)
+UNION SELECT id, phase, destination FROM migrations
+WHERE cardinality($2::text[]) > 0 AND NOT finished AND destination = ANY ($2)"""
 
 _CLOSED_RACKS_SQL = """
 SELECT moved.id::text, n.name, ARRAY(SELECT name FROM nodes WHERE role = 'host' AND rack = n.rack)
@@ -61,13 +63,17 @@ JOIN guests g ON g.group_id = moved.group_id AND g.id <> moved.id
 JOIN nodes n ON n.name IN (g.host, g.spare_host) AND n.removed
 WHERE moved.id = ANY ($1) AND (g.state <> 'exited' OR g.migration_id IS NOT NULL)"""
 
-# $5 is true for a reservation that a later one of the same transaction has replaced already.
-_INSERT_MIGRATION_SQL = """
-WITH claim AS (UPDATE guests SET spare_host = $4, migration_id = $1 WHERE id = $2 AND NOT $5)
+# A later reservation of the same transaction may have replaced one already.
+_INSERT_MIGRATIONS_SQL = """
+WITH moves AS (SELECT * FROM unnest({}) _ (id, guest_id, source, destination, is_replaced)),
+claims AS (
+    UPDATE guests SET spare_host = destination, migration_id = moves.id FROM moves
+    WHERE guests.id = guest_id AND NOT is_replaced)
 INSERT INTO migrations (id, guest_id, source, destination, phase, reason,
                         source_finished, destination_finished, finished)
-VALUES ($1, $2, $3, $4, CASE WHEN $5 THEN 'aborted' ELSE 'reserved' END,
-        CASE WHEN $5 THEN 'cancelled' ELSE '' END, $5, $5, $5)"""
+SELECT id, guest_id, source, destination, CASE WHEN is_replaced THEN 'aborted' ELSE 'reserved' END,
+    CASE WHEN is_replaced THEN 'cancelled' ELSE '' END, is_replaced, is_replaced, is_replaced
+FROM moves"""
 
 _guest_decoder = msgspec.json.Decoder(Guest)
 
@@ -80,9 +86,16 @@ class _Ledger:
     claims: dict[str, _Claims]  # By guest ID.
     phases: dict[str, str]  # By migration ID, of those that the reservations name.
     incoming: dict[str, str]  # The destination by migration ID, at least for the hosts to cordon.
+    destinations: Collection[str]  # The hosts that are locked and registered.
 
     def copy(self) -> "_Ledger":
-        return _Ledger(self.capacity.copy(), {**self.claims}, {**self.phases}, {**self.incoming})
+        return _Ledger(
+            self.capacity.copy(),
+            {**self.claims},
+            {**self.phases},
+            {**self.incoming},
+            self.destinations,
+        )
 
     def release_reservation(self, migration_id: str) -> bool:
         """Return False if the migration has started. An unknown or aborted one holds nothing."""
@@ -109,6 +122,7 @@ class _Ledger:
             and claims.migration_id is None
             and claims.host == move.source != move.destination
             and move.migration_id not in self.phases
+            and move.destination in self.destinations
             and self.capacity.claim_host(claims.guest, move.destination)
         ):
             return False
@@ -135,10 +149,13 @@ async def apply_reservations(
     """
     moves = [move for item in reservations for move in item.moves]
     cordons = {item.cordon for item in reservations if item.cordon is not None}
-    hosts = cordons | {move.destination for move in moves}
-    lock_sql = transactions.format_claim_locks(hosts, (move.guest_id for move in moves))
+    destinations = {move.destination for move in moves}
+    destinations -= await _find_unregistered_hosts(connection, destinations)
+    lock_sql = transactions.format_claim_locks(
+        cordons | destinations, (move.guest_id for move in moves)
+    )
     async with change_ledger(connection, lock_sql) as change:
-        state = await _load_ledger(connection, reservations, cordons)
+        state = await _load_ledger(connection, reservations, destinations, cordons)
         recorded_phases, results, new_moves = state.phases, [], list[Move]()
         for reservation in reservations:
             trial = state.copy()
@@ -150,10 +167,10 @@ async def apply_reservations(
         if released_ids := [
             key for key, phase in recorded_phases.items() if phase != state.phases[key]
         ]:
-            async with edit_migrations(change, released_ids) as released:
+            with edit_locked(change, await lock_migrations(change, released_ids)) as released:
                 for migration in released.values():
                     migration.request_abort("cancelled", "its reservation was exchanged")
-        await _insert_migrations(change, new_moves, state.phases)
+        _insert_migrations_at_commit(change, new_moves, state.phases)
         accepted = [item for item, result in zip(reservations, results, strict=True) if result]
         new_cordons = {(item.cordon, item.owner) for item in accepted if item.cordon is not None}
         change.changed_hosts.update(name for name, _ in new_cordons)
@@ -183,44 +200,41 @@ def _try_reservation(state: _Ledger, reservation: Reservation, new_moves: Sequen
 
 
 async def _load_ledger(
-    connection: Connection, reservations: Sequence[Reservation], cordons: Collection[str]
+    connection: Connection,
+    reservations: Sequence[Reservation],
+    destinations: Collection[str],
+    cordons: Collection[str],
 ) -> _Ledger:
     moves = [move for item in reservations for move in item.moves]
     released_ids = [key for item in reservations for key in item.released_ids]
     rows = await connection.fetch(_LOCK_GUESTS_SQL, [move.guest_id for move in moves], released_ids)
     claims = [_Claims(_guest_decoder.decode(guest), *fields) for guest, *fields in rows]
     migration_ids = [*released_ids, *(move.migration_id for move in moves)]
-    phases = await connection.fetch(_PHASES_SQL, migration_ids)
-    incoming = await connection.fetch(_INCOMING_SQL, list(cordons)) if cordons else []
-    destinations = {move.destination for move in moves}
-    destinations -= await _find_unregistered_hosts(connection, destinations)
+    migrations = await connection.fetch(_MIGRATIONS_SQL, migration_ids, list(cordons))
+    capacity = await ledger.load_capacity(connection, [item.guest for item in claims], destinations)
     return _Ledger(
-        await ledger.load_capacity(connection, [item.guest for item in claims], destinations),
+        capacity,
         {item.guest.guest_id: item for item in claims},
-        {row[0]: row[1] for row in phases},
-        {row[0]: row[1] for row in incoming},
+        {key: phase for key, phase, _ in migrations},
+        {key: destination for key, _, destination in migrations if destination},
+        destinations,
     )
 
 
-async def _insert_migrations(
+def _insert_migrations_at_commit(
     change: transactions.LedgerChange, moves: Sequence[Move], phases: dict[str, str]
 ) -> None:
-    if moves:
-        await change.connection.executemany(
-            _INSERT_MIGRATION_SQL,
-            [
-                (
-                    move.migration_id,
-                    move.guest_id,
-                    move.source,
-                    move.destination,
-                    phases[move.migration_id] == "aborted",
-                )
-                for move in moves
-            ],
-        )
-    for move in moves:
-        change.changed_hosts |= {move.source, move.destination}
+    if not moves:
+        return
+    columns = [
+        quote_array(move.migration_id for move in moves),
+        quote_array((move.guest_id for move in moves), "uuid"),
+        quote_array(move.source for move in moves),
+        quote_array(move.destination for move in moves),
+        quote_array((phases[move.migration_id] == "aborted" for move in moves), "boolean"),
+    ]
+    change.connection.commit_statements.append(_INSERT_MIGRATIONS_SQL.format(", ".join(columns)))
+    change.changed_hosts.update(host for move in moves for host in (move.source, move.destination))
 
 
 async def explain_refused_moves(
@@ -234,8 +248,8 @@ async def explain_refused_moves(
         if move.destination in unregistered
     ]
     destinations = {move.guest_id: move.destination for move in moves}
-    free_slots = await ledger.count_free_slots(connection, (move.destination for move in moves))
-    for move in moves:
+    free_slots = (await ledger.load_capacity(connection, (), {*destinations.values()})).free_slots
+    for move in (move for move in moves if move.destination in free_slots):
         free_slots[move.destination] -= 1
         if free_slots[move.destination] < 0:
             detail = "it would exceed the number of guests that one host may have"

@@ -19,12 +19,12 @@ import contextlib
 import dataclasses
 from collections.abc import AsyncIterator, Iterable
 
-import asyncpg
-
 from hitless.database.client import Connection
 from hitless.database.connection import quote_array
 
+# Its keys are the migrations that have switched or finished, and HOSTS_KEY for any other change.
 LEDGER_CHANNEL = "ledger_changed"
+HOSTS_KEY = "*hosts"
 DESIRED_STATE_CHANNEL = "desired_state_changed"  # Its keys are node names, and ROUTES_KEY.
 ROUTES_KEY = "*routes"
 LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
@@ -43,10 +43,6 @@ SELECT pg_advisory_xact_lock(key) FROM (
     ORDER BY 1
 ) keys (key)"""
 HOST_LOCK_KEY_SQL = "hashtextextended('host:' || name, 0)"
-
-_LOCK_GUESTS_SQL = """
-SELECT id, state, migration_id, dirty_mib_per_s, working_set_mib FROM guests WHERE id = ANY ($1)
-ORDER BY id FOR NO KEY UPDATE"""
 
 _WRITE_ROUTES_SQL = """
 WITH clock AS (UPDATE route_clock SET revision = revision + 1 RETURNING revision),
@@ -105,11 +101,6 @@ async def change_ledger(
     _advance_revisions_at_commit(change)
 
 
-async def lock_guests(change: LedgerChange, guest_ids: Iterable[object]) -> list[asyncpg.Record]:
-    """Lock every guest that the transaction may change, and return some of their columns."""
-    return await change.connection.fetch(_LOCK_GUESTS_SQL, list(guest_ids))
-
-
 def _write_routes_at_commit(change: LedgerChange) -> None:
     if change.routed_guest_ids or change.withdrawn_addresses:
         sql = _WRITE_ROUTES_SQL.format(
@@ -130,6 +121,6 @@ def _advance_revisions_at_commit(change: LedgerChange) -> None:
         connection.commit_statements.append(
             f"SELECT advance_revisions({arguments}) FROM {SUPPRESS_NOTIFY_CALL}"
         )
-        connection.commit_notifications.append((LEDGER_CHANNEL, [""]))
+        connection.commit_notifications.append((LEDGER_CHANNEL, [HOSTS_KEY]))
     if notified:
         connection.commit_notifications.append((DESIRED_STATE_CHANNEL, notified))
