@@ -32,7 +32,7 @@ async def test_conductor_reads_only_the_rules_that_changed(cloud, monkeypatch):
     await cloud.client.put(f"/v1/servers/{changed_id}/rules", json={"rules": []})
     replies, fetch_value = [], Database.fetch_value
 
-    async def record_reply(*arguments):
+    async def record_reply(*arguments, **keywords):
         replies.append(await fetch_value(*arguments))
         return replies[-1]
 

@@ -122,21 +122,25 @@ class Database:
         )
 
     @contextlib.asynccontextmanager
-    async def admit_request(self, timeout_s: float) -> AsyncIterator[None]:
+    async def admit_request(
+        self, timeout_s: float, slots: asyncio.Semaphore | None = None
+    ) -> AsyncIterator[None]:
         """Queue a block of operations for up to `timeout_s`, where thousands can arrive at once.
 
         In the pool's own queue they would time out the process's other operations. Each would also
         start just before its deadline, which terminates its connection (journal/design/scale.md).
+        `slots` replaces the limit that all requests share.
         """
+        slots = slots or self._request_slots
         try:
             async with asyncio.timeout(timeout_s):
-                await self._request_slots.acquire()
+                await slots.acquire()
         except TimeoutError:
             raise DatabaseUnavailableError(f"overloaded: queued for {timeout_s:g} s") from None
         try:
             yield
         finally:
-            self._request_slots.release()
+            slots.release()
 
     @contextlib.asynccontextmanager
     async def transaction(

@@ -146,10 +146,9 @@ class MembershipGateway:
             incarnation = self._incarnations.get(peer)
             if incarnation is None or self._registry.is_fenced(incarnation):
                 raise RemoteError("unregistered", f"member {incarnation} is unknown or fenced")
-            if not frame.method.startswith(READ_ONLY_PREFIX):
-                async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                    if not await self._registry.is_registered(peer.identity.name, incarnation):
-                        raise RemoteError("unregistered", f"member {incarnation} is not registered")
+            is_write = not frame.method.startswith(READ_ONLY_PREFIX)
+            if is_write and not await self._registry.is_registered(peer.identity.name, incarnation):
+                raise RemoteError("unregistered", f"member {incarnation} is not registered")
             return await handler(peer, frame)
 
         return handle_frame

@@ -109,9 +109,7 @@ class Registry:
 
     def __init__(self, database: Database, session: HeartbeatSession | None = None) -> None:
         self._database = database
-        self._registration_checks = Batcher(
-            self._check_registrations, concurrency=2, max_delay_s=0.1
-        )
+        self._registration_checks = Batcher(self._check_registrations, concurrency=2)
         self._session = session
         self._state: VersionState | None = None
         self._refreshed_at = time.monotonic()

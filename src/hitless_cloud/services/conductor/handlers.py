@@ -45,8 +45,7 @@ class AgentRequests:
         host = _authorize_node(peer, "host")
 
         async def load_state() -> HostState:
-            async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                return await desired_state.load_host_state(self._states, host)
+            return await desired_state.load_host_state(self._states, host)
 
         state = await self._tracker.watch_state(host, request.after_revision, load_state)
         return state or HostState(request.after_revision, ())
@@ -57,13 +56,10 @@ class AgentRequests:
         async def load_state() -> PortState:
             sent = self._sent_ports.get(peer)
             known_ports = sent.ports if sent else ()
-            async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                state = await desired_state.load_port_state(self._states, host, known_ports)
-                self._sent_ports[peer] = state
-                if sent and sent.revision == request.after_revision:
-                    return await desired_state.omit_enforced_ports(
-                        self._database, host, state, sent
-                    )
+            state = await desired_state.load_port_state(self._states, host, known_ports)
+            self._sent_ports[peer] = state
+            if sent and sent.revision == request.after_revision:
+                return await desired_state.omit_enforced_ports(self._database, host, state, sent)
             return state
 
         state = await self._tracker.watch_state(host, request.after_revision, load_state)
@@ -91,7 +87,9 @@ class AgentRequests:
         role = "network" if isinstance(report, messages.ReportRoutes) else "host"
         node = _authorize_node(peer, role)
         try:
-            if isinstance(report, messages.ReportGuests):
+            if isinstance(report, messages.ReportGuests) and (
+                report.unlisted_guests or report.volume_usage or report.unlisted_copy
+            ):
                 async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
                     await self._record_unlisted(node, report)
             await self._reports.record_report(node, report)

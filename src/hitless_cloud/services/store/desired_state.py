@@ -1,5 +1,6 @@
 """What agents watch. Each state is read from one snapshot, so its content matches its revision."""
 
+import asyncio
 from collections.abc import Collection, Mapping, Sequence
 
 import msgspec
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from hitless.database.client import Database
 from hitless.rpc.batcher import Batcher
+from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
 from hitless_cloud.services.messages import (
     HostState,
     Port,
@@ -105,7 +107,7 @@ SELECT ARRAY(
         ELSE ({_bind_request(_PORT_STATE_SQL)}) END::text
     FROM unnest((SELECT $1::text[]), (SELECT $2::text[]::jsonb[]))
     WITH ORDINALITY request (host, revisions) ORDER BY ordinality)"""
-_MAX_BATCH_SIZE, _BATCH_CONCURRENCY, _MAX_BATCH_DELAY_S = 16, 3, 0.1
+_MAX_BATCH_SIZE, _BATCH_CONCURRENCY, _MAX_BATCH_DELAY_S = 32, 3, 0.1
 _RULE_PAGE_SQL = "SELECT id::text, rules FROM guests WHERE id = ANY ($1)"
 _APPLIED_RULES_SQL = """
 SELECT id::text, applied_rules_revision FROM guests
@@ -151,6 +153,7 @@ class StateReader:
 
     def __init__(self, database: Database) -> None:
         self.database = database
+        self._slots = asyncio.Semaphore(_BATCH_CONCURRENCY)  # Full batches start beyond that.
         self._batches = Batcher(
             self._fetch_states,
             max_size=_MAX_BATCH_SIZE,
@@ -163,9 +166,14 @@ class StateReader:
         return await self._batches.submit(None, (host, known_revisions))
 
     async def _fetch_states(self, _: None, requests: list[tuple[str, str | None]]) -> list[str]:
-        states: list[str] = await self.database.fetch_value(
-            _STATES_SQL, *zip(*requests, strict=True), is_urgent=True
-        )
+        database, timeout_s = self.database, REQUEST_QUEUE_TIMEOUT_S
+        async with (
+            database.admit_request(timeout_s, self._slots),
+            database.admit_request(timeout_s),
+        ):
+            states: list[str] = await database.fetch_value(
+                _STATES_SQL, *zip(*requests, strict=True), is_urgent=True
+            )
         return states
 
 
@@ -182,7 +190,10 @@ async def load_port_state(
     content = await reader.fetch_state(host, revisions.decode())
     state, rules, missing_ids = _decode_port_state(content, known)
     if missing_ids:
-        async with reader.database.transaction(_PAGING_TIMEOUT_S) as connection:
+        async with (
+            reader.database.admit_request(REQUEST_QUEUE_TIMEOUT_S),
+            reader.database.transaction(_PAGING_TIMEOUT_S) as connection,
+        ):
             await connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
             content = await connection.fetchval(_PORT_STATE_SQL, host, revisions.decode())
             state, rules, missing_ids = _decode_port_state(content, known)
@@ -217,7 +228,10 @@ async def omit_enforced_ports(
     """
     if sum(len(port.rules) for port in state.ports) <= MAX_REPEATED_RULE_COUNT:
         return state
-    applied_revisions = {row[0]: row[1] for row in await database.fetch(_APPLIED_RULES_SQL, host)}
+    async with database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+        applied_revisions = {
+            row[0]: row[1] for row in await database.fetch(_APPLIED_RULES_SQL, host)
+        }
     previous_ports = {port.guest_id: port for port in received.ports}
     ports = (
         port
