@@ -23,10 +23,10 @@ from benchmarks.openstack.cloud import copy_server, run_sql, start_cloud, wait_u
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.drain.planner import create_planner
 from hitless.orchestrator.planning.forecast import compute_forecast
 from hitless.orchestrator.planning.planner import build_plan
-from hitless.orchestrator.runtime.environment import Transition
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.node_api import StepOutcome
 from hitless_openstack.client import Client

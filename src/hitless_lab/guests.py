@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from hitless.orchestrator.runtime.calls import run_concurrently
+from hitless.rpc.tasks import run_concurrently
 from hitless.rpc.tls import create_anonymous_context
 from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.checker.limits import TOGGLED_PORTS

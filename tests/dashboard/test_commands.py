@@ -6,8 +6,8 @@ from types import SimpleNamespace
 import pytest
 from playwright.async_api import expect
 
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.server.api.messages import PolicyChange
 from hitless.server.dashboard import commands
 from tests.dashboard.servers import TOKENS

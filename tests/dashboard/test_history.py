@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry
 
 from hitless.database.client import Database
 from hitless.orchestrator.model import records
-from hitless.server.dashboard.history import JournalFollower
+from hitless.server.monitoring.history import JournalFollower
 from hitless.server.storage.store import JournalStore
 from tests.support.waiting import wait_until
 

@@ -4,8 +4,8 @@ import random
 
 import pytest
 
-from hitless.server.dashboard.api_series import MAX_SAMPLE_COUNT, ApiSample, add_probe
-from hitless.server.dashboard.history import MAX_PAUSE_COUNT, Pause, add_pause
+from hitless.server.monitoring.api_series import MAX_SAMPLE_COUNT, ApiSample, add_probe
+from hitless.server.monitoring.history import MAX_PAUSE_COUNT, Pause, add_pause
 
 
 def create_probe(time, latency_ms, epoch=1):

@@ -9,7 +9,7 @@ import msgspec
 
 from hitless.drivers.discovery import DriverContext, load_driver_factory
 from hitless.node.certificates.issuance import create_authority, create_release_keys
-from hitless.orchestrator.runtime.environment import NotFoundError
+from hitless.orchestrator.model.errors import NotFoundError
 from tests.node.conftest import NodeHarness
 
 NAMES = ("node-0", "node-1")

@@ -9,9 +9,9 @@ from hitless.drivers.adapter import DriverAdapter
 from hitless.drivers.capabilities import find_capability_problems
 from hitless.drivers.discovery import load_driver_factory
 from hitless.orchestrator.driver import CloudVersion, Guarantees, Node
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.planning.planner import build_upgrade_steps
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.placement.model import Guest, Host
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.manifest import Manifest, Reboot, Role, SchemaStep

@@ -13,11 +13,11 @@ from hitless.database.client import Database
 from hitless.drivers.adapter import DriverAdapter
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model.clock import SystemClock
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.records import ManualCommand
 from hitless.orchestrator.planning.drain.planner import create_planner
 from hitless.orchestrator.runtime.core import Orchestrator
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless.orchestrator.runtime.recovery import exchange, supervisor
 from hitless.protocol.headers import FleetHeader, Header, NodeHeader, Position

@@ -21,9 +21,9 @@ from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.planner import build_plan
 from hitless.orchestrator.planning.survey import Survey
-from hitless.orchestrator.runtime.environment import Transition
 from tests.orchestrator.harness import ACTOR, create_world
 
 BUNDLES = create_world().bundles
@@ -152,7 +152,7 @@ class Model:
                 return
             if operation.pause and operation.pause.needs_resume:
                 self.submit(records.Resumed(WINDOW_END), ACTOR)
-            if operation.is_holding:
+            if operation.awaits_finalize:
                 self.submit(records.FinalizeRequested(WINDOW_END), ACTOR)
             self.run_round()
         raise AssertionError(f"the operation does not finish: {operation.pause}")

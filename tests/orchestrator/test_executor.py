@@ -7,8 +7,8 @@ import pytest
 from hitless.drivers.adapter import DriverAdapter
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.node import SimulatedNode

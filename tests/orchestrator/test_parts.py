@@ -10,10 +10,10 @@ import pytest
 from hitless.orchestrator.driver import Blocker, CloudVersion, Guarantees, Member, Node
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import SystemClock
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.planning.drain.planner import create_planner
 from hitless.orchestrator.runtime.core import Orchestrator
-from hitless.orchestrator.runtime.environment import RefusedError
 from tests.node.conftest import NodeHarness
 from tests.support.waiting import wait_until
 

@@ -7,9 +7,9 @@ import random
 import pytest
 
 from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.report import build_reports
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.orchestrator.runtime.manual import ManualOperations
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 

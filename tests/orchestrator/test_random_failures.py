@@ -9,8 +9,8 @@ import pytest
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.runtime.core import Orchestrator
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator import leaders
 from hitless_lab.simulator.driver import SimulatedDriver

@@ -12,7 +12,7 @@ import pytest
 
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
-from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.model.errors import RefusedError
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, on_virtual_loop
 from tests.orchestrator.test_random_commands import POLICY, SAFETY_VIOLATIONS, run_command

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from hitless.orchestrator.driver import BlockedError, CloudVersion
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.runtime.core import Orchestrator
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.manifest import Role, SchemaStep
 from hitless.protocol.node_api import NodeRefusedError
 from hitless_lab.simulator import leaders

@@ -7,10 +7,10 @@ import pytest
 
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import get_format_version
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.report import build_reports
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.node import SimulatedNode

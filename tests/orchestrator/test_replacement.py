@@ -12,11 +12,11 @@ from hitless.cli.plan_view import format_plan
 from hitless.cli.status_view import format_headline
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.descriptions import describe_record
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import get_format_version
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.report import build_reports
 from hitless.orchestrator.planning.replacement import has_same_platform
-from hitless.orchestrator.runtime.environment import RefusedError
 from tests.orchestrator.harness import ACTOR, Cloud, create_world, on_virtual_loop
 
 FIX, SECOND_FIX = "2.0.1", "2.0.2"

@@ -3,8 +3,8 @@
 import pytest
 
 from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.replacement import find_replacement_problems
-from hitless.orchestrator.runtime.environment import Transition
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Component, Manifest, Role, SchemaStep
 

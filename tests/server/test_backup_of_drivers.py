@@ -13,8 +13,8 @@ from hitless.orchestrator.driver import CloudVersion, Guarantees
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.plan import PlanStep
 from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.planner import build_plan
-from hitless.orchestrator.runtime.environment import Transition
 from hitless.server.storage import backup
 from hitless_openstack.state import State as OpenStackState
 from tests.server.test_backup import Journal

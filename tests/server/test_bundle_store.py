@@ -10,10 +10,11 @@ from hitless.node.certificates.issuance import create_release_keys
 from hitless.orchestrator.driver import Guarantees
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import SystemClock
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.planner import build_plan
 from hitless.orchestrator.runtime.bundles import BundleCatalog
-from hitless.orchestrator.runtime.environment import RefusedError, Transition
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.protocol.bundle import open_bundle, pack_bundle
 from hitless.protocol.node_api import StaleEpochError

@@ -3,7 +3,7 @@ from unittest.mock import AsyncMock
 import pytest
 
 from hitless.node.certificates.issuance import create_release_keys
-from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.protocol.bundle import pack_bundle
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.config import Hook

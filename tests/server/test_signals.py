@@ -8,7 +8,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from hitless.server.monitoring.signals import ConfiguredSignals
+from hitless.server.leadership.signals import ConfiguredSignals
 from hitless.server.signal_config import PrometheusConfig, SignalConfig
 
 PASSWORD_HASH = (

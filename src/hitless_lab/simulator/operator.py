@@ -6,11 +6,11 @@ from typing import Any
 
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import DEFAULT_WINDOW_S, Policy
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.runtime.core import Orchestrator
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.rpc.tasks import Signal
 from hitless_lab.faults.schedule import FaultSchedule
 from hitless_lab.report import Operation

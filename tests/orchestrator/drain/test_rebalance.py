@@ -5,9 +5,9 @@ import pytest
 
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.planning.drain.fleet import Fleet
 from hitless.orchestrator.planning.drain.rebalance import TOLERANCE_RATIO, plan_rebalance
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless.placement.model import Guest, Host
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop

@@ -6,7 +6,7 @@ from typing import Literal, get_args
 
 from hitless.drivers.schema_commands import describe_failure, get_undo_name, has_command
 from hitless.orchestrator.driver import BlockedError, Blocker
-from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
 from hitless.protocol.node_api import NodeApi, NodeStatus

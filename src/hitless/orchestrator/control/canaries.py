@@ -1,7 +1,7 @@
 """Decides which nodes may become canaries: one of each hardware class of a part."""
 
 from hitless.orchestrator.control.actions import FindCordonedHosts
-from hitless.orchestrator.control.draft import Draft
+from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.fleet import Backlog
 from hitless.orchestrator.model.state import Operation
 
@@ -17,24 +17,24 @@ def needs_canary_soak(operation: Operation, part: str) -> bool:
     )
 
 
-def list_changing_canaries(draft: Draft, part: str) -> list[str]:
-    operation = draft.operation
+def list_changing_canaries(builder: DecisionBuilder, part: str) -> list[str]:
+    operation = builder.operation
     return [
         node
-        for node, item in draft.state.maintenances.items()
+        for node, item in builder.state.maintenances.items()
         if item.start.role == part
         and uses_canaries(operation, part)
-        and not (item.is_suspended or node in draft.state.deferred_hosts)
+        and not (item.is_suspended or node in builder.state.deferred_hosts)
         and not operation.soaks.has_soaked(part, node)
     ]
 
 
-def list_canary_candidates(draft: Draft, backlog: Backlog) -> list[str] | None:
+def list_canary_candidates(builder: DecisionBuilder, backlog: Backlog) -> list[str] | None:
     """Return the operator's waiting canaries, or else the nodes of each class without a canary.
 
     Return None until the hosts' cordons are known.
     """
-    operation, part, soaks = draft.operation, backlog.part, draft.operation.soaks
+    operation, part, soaks = builder.operation, backlog.part, builder.operation.soaks
     chosen = [
         name
         for name in (operation.policy.canary_hosts if operation.wave_index == 0 else ())
@@ -42,12 +42,12 @@ def list_canary_candidates(draft: Draft, backlog: Backlog) -> list[str] | None:
     ]
     if chosen or not uses_canaries(operation, part):
         return chosen
-    canaries = (*soaks.canaries.get(part, ()), *list_changing_canaries(draft, part))
+    canaries = (*soaks.canaries.get(part, ()), *list_changing_canaries(builder, part))
     covered = {*soaks.soaked_classes.get(part, ()), *map(soaks.get_class, canaries)}
     classes = [nodes for key, nodes in backlog.classes.items() if key not in covered]
     cordoned: frozenset[str] | None = frozenset()
     if classes and backlog.role.runs_guests:
-        cordoned = draft.observe(FindCordonedHosts(part, operation.wave_index))
+        cordoned = builder.observe(FindCordonedHosts(part, operation.wave_index))
     if cordoned is None:
         return None
     return [name for nodes in classes for name in [n for n in nodes if n not in cordoned] or nodes]

@@ -4,7 +4,7 @@ import dataclasses
 
 from hitless.orchestrator.control import jobs, pauses, soaks
 from hitless.orchestrator.control.admission import adopt_maintenances, prestart_successors
-from hitless.orchestrator.control.draft import Decision, Draft
+from hitless.orchestrator.control.builder import Decision, DecisionBuilder
 from hitless.orchestrator.control.limits import is_halted
 from hitless.orchestrator.control.observations import Instant, Observations
 from hitless.orchestrator.control.steps import advance_steps
@@ -42,16 +42,18 @@ def _decide_operation(state: JournalState, observed: Observations, now: Instant)
     if observed.is_suspended or current.needs_restart:
         return Decision(pauses.merge_failures(operation, current.failures), run_change="end")
     is_stopped = operation.pause or current.failures or is_halted(state, operation, observed.jobs)
-    draft = Draft(state, current, now, may_start=pauses.is_healthy(current) and not is_stopped)
-    pauses.monitor_health(draft)
-    observe_fleet(draft)
-    soaks.monitor_evidence(draft)
-    if soaks.revert_harm(draft):
-        draft.may_start = False
-    adopt_maintenances(draft)
-    advance_steps(draft)
-    prestart_successors(draft)
+    builder = DecisionBuilder(
+        state, current, now, may_start=pauses.is_healthy(current) and not is_stopped
+    )
+    pauses.monitor_health(builder)
+    observe_fleet(builder)
+    soaks.monitor_evidence(builder)
+    if soaks.revert_regression(builder):
+        builder.may_start = False
+    adopt_maintenances(builder)
+    advance_steps(builder)
+    prestart_successors(builder)
     # A change of the pause overrides everything else, so no action starts beside a new blocker.
-    if record := pauses.decide_pause(draft, observed.jobs):
-        return Decision(record, blockers=tuple(draft.blockers))
-    return Decision(run_change="end") if draft.ends_run else draft.build_decision()
+    if record := pauses.decide_pause(builder, observed.jobs):
+        return Decision(record, blockers=tuple(builder.blockers))
+    return Decision(run_change="end") if builder.ends_run else builder.build_decision()

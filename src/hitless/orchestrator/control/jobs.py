@@ -7,7 +7,7 @@ import math
 
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.actions import DrainTarget, JobRequest
-from hitless.orchestrator.control.draft import Decision
+from hitless.orchestrator.control.builder import Decision
 from hitless.orchestrator.control.limits import get_occupancy
 from hitless.orchestrator.control.observations import Instant, JobObservations
 from hitless.orchestrator.model import records
@@ -73,11 +73,11 @@ def _find_refusal(
     runs_guests = isinstance(proposal, DrainTarget) or proposal.runs_guests
     occupancy = get_occupancy(state, proposal.role, runs_guests=runs_guests, excluded_node=node)
     if occupancy.is_full or proposal.rack in occupancy.full_racks:
-        holders = [
-            m.node for m in occupancy.holders if occupancy.is_full or m.rack == proposal.rack
+        occupants = [
+            m.node for m in occupancy.occupants if occupancy.is_full or m.rack == proposal.rack
         ]
         return (
-            f"{node} has to wait for the maintenance of {', '.join(holders)}, which uses"
+            f"{node} has to wait for the maintenance of {', '.join(occupants)}, which uses"
             " up the limit; let it finish, remove the node, or raise it with `hitless set`"
         )
     return None

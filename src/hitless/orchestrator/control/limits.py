@@ -16,8 +16,8 @@ from hitless.protocol.manifest import Role
 
 @dataclasses.dataclass(frozen=True)
 class Occupancy:
-    holders: list[MaintenanceStarted]  # The maintenances that count against the limit.
-    active_count: int  # Of `holders`, without the deferred and the suspended ones.
+    occupants: list[MaintenanceStarted]  # The maintenances that count against the limit.
+    active_count: int  # Of `occupants`, without the deferred and the suspended ones.
     is_full: bool
     full_racks: frozenset[str]
 
@@ -26,7 +26,7 @@ def get_occupancy(
     state: JournalState, role: str, *, runs_guests: bool, excluded_node: str = ""
 ) -> Occupancy:
     """All hosts share the policy's limits. Any other role changes one node at a time."""
-    holders = [
+    occupants = [
         item.start
         for node, item in state.maintenances.items()
         if node != excluded_node
@@ -34,24 +34,24 @@ def get_occupancy(
     ]
     active_count = sum(
         start.node not in state.deferred_hosts and not state.maintenances[start.node].is_suspended
-        for start in holders
+        for start in occupants
     )
     if not runs_guests:
-        return Occupancy(holders, active_count, bool(holders), frozenset())
+        return Occupancy(occupants, active_count, bool(occupants), frozenset())
     operation = state.get_unfinished_operation()
     policy = operation.policy if operation else Policy()
     full_racks: frozenset[str] = frozenset()
     if rack_limit := policy.max_hosts_in_maintenance_per_rack:
-        counts = collections.Counter(start.rack for start in holders)
+        counts = collections.Counter(start.rack for start in occupants)
         full_racks = frozenset(rack for rack, count in counts.items() if count >= rack_limit)
-    is_full = len(holders) >= policy.max_hosts_in_maintenance
-    return Occupancy(holders, active_count, is_full, full_racks)
+    is_full = len(occupants) >= policy.max_hosts_in_maintenance
+    return Occupancy(occupants, active_count, is_full, full_racks)
 
 
 def find_suspended_node(state: JournalState, role: Role) -> str | None:
     """Return a node that a replaced upgrade has left in one of the slots of `role`."""
-    holders = get_occupancy(state, role.name, runs_guests=role.runs_guests).holders
-    names = (start.node for start in holders if start.node not in state.deferred_hosts)
+    occupants = get_occupancy(state, role.name, runs_guests=role.runs_guests).occupants
+    names = (start.node for start in occupants if start.node not in state.deferred_hosts)
     return next((name for name in names if state.maintenances[name].is_suspended), None)
 
 
@@ -83,7 +83,7 @@ def has_active_job(state: JournalState, jobs: JobObservations) -> bool:
     )
 
 
-def is_held(operation: Operation) -> bool:
+def is_paused_by_operator(operation: Operation) -> bool:
     """Whether the operator has stopped the operation, which also stops the reversal of harm."""
     blockers = operation.pause.blockers if operation.pause else ()
     return any(blocker.reason == "operator_hold" for blocker in blockers)
@@ -97,6 +97,8 @@ def is_halted(state: JournalState, operation: Operation, jobs: JobObservations) 
     if has_active_job(state, jobs) or operation.rollback_requested_by is not None:
         return True
     if any(maintenance.harm for maintenance in state.maintenances.values()):
-        return is_held(operation)  # The restore of a rebooted host has to drain it in the pause.
+        return is_paused_by_operator(
+            operation
+        )  # The restore of a rebooted host has to drain it in the pause.
     blockers = operation.pause.blockers if operation.pause else ()
     return any(blocker.reason != "window_closing" for blocker in blockers)

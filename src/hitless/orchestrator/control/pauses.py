@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 
 from hitless.orchestrator.control.actions import CheckHealth, Health
+from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.deferrals import list_hosts_to_defer
-from hitless.orchestrator.control.draft import Draft
 from hitless.orchestrator.control.limits import has_active_job
 from hitless.orchestrator.control.observations import Failure, JobObservations, RunObservations
 from hitless.orchestrator.driver import Blocker, Member, PauseReason
@@ -95,62 +95,66 @@ def merge_failures(operation: Operation, failures: Iterable[Failure]) -> records
     return pause if pause != current else None
 
 
-def monitor_health(draft: Draft) -> None:
-    observed, interval_s = draft.observed, CHECK_INTERVAL_S
-    if (outcome := draft.get_outcome(MONITOR_HEALTH)) and outcome.value is None:
+def monitor_health(builder: DecisionBuilder) -> None:
+    observed, interval_s = builder.observed, CHECK_INTERVAL_S
+    if (outcome := builder.get_outcome(MONITOR_HEALTH)) and outcome.value is None:
         return  # Its exception has paused the operation.
     if outcome and (health := get_health(observed)) and health.blockers:
         interval_s /= 2
         if health.kind == "outage":  # An exponential backoff.
             outage_s = outcome.finished_s - observed.unhealthy_since_s
             interval_s = min(max(outage_s, _MIN_OUTAGE_RETRY_INTERVAL_S), interval_s)
-    draft.repeat(MONITOR_HEALTH, interval_s)
+    builder.repeat(MONITOR_HEALTH, interval_s)
 
 
-def decide_pause(draft: Draft, jobs: JobObservations) -> records.Record | None:
-    """Return the record that starts, changes or ends the pause. `draft` has all steps' blockers."""
-    operation, observed = draft.operation, draft.observed
+def decide_pause(builder: DecisionBuilder, jobs: JobObservations) -> records.Record | None:
+    """Return the record that starts, changes or ends the pause. Call it after the steps."""
+    operation, observed = builder.operation, builder.observed
     # `roll_back` suspends the run meanwhile, so the command has failed, or its leader.
     actor = operation.rollback_requested_by
-    if actor is not None and draft.is_due(observed.started_s + _ROLLBACK_RETRY_TIMEOUT_S):
+    if actor is not None and builder.is_due(observed.started_s + _ROLLBACK_RETRY_TIMEOUT_S):
         detail = "requested a rollback, which did not start; repeat `hitless rollback`"
-        draft.blockers.append(Blocker("operator_hold", actor, detail))
+        builder.blockers.append(Blocker("operator_hold", actor, detail))
     health, findings = get_health(observed), tuple[Blocker, ...]()
-    if health and _is_confirmed(observed) and not operation.is_holding:
+    if health and _is_confirmed(observed) and not operation.awaits_finalize:
         if health.has_failed_dependency and observed.manifest and not observed.failures:
             # A successor cannot register through a failed role, so its dependents cannot switch.
             steps = build_rollback_steps(observed.manifest, dependencies_first=True)
             names = {step.name for step in operation.plan.steps}  # It may have no schema step.
             return records.StepsReordered(tuple(step for step in steps if step.name in names))
         findings = health.blockers[:MAX_BLOCKER_COUNT]
-    if findings or draft.blockers or observed.failures:
-        failures = [*observed.failures, Failure((*findings, *draft.blockers))]
+    if findings or builder.blockers or observed.failures:
+        failures = [*observed.failures, Failure((*findings, *builder.blockers))]
         pause = merge_failures(operation, failures)
         if (merged := pause or operation.pause) and not merged.needs_resume:
             policy, nodes = operation.policy, operation.plan.nodes
-            if hosts := list_hosts_to_defer(draft.state, policy, nodes, merged.blockers):
+            if hosts := list_hosts_to_defer(builder.state, policy, nodes, merged.blockers):
                 return records.HostDeferred(hosts[0], True)  # The next decision has the others.
         if pause:
             return pause
     if health and operation.pause and health.checked_pause is operation.pause:
-        return _decide_transient_pause(draft, operation.pause, health, jobs)
+        return _decide_transient_pause(builder, operation.pause, health, jobs)
     return None
 
 
 def _decide_transient_pause(
-    draft: Draft, pause: records.Paused, health: Health, jobs: JobObservations
+    builder: DecisionBuilder, pause: records.Paused, health: Health, jobs: JobObservations
 ) -> records.Record | None:
-    operation = draft.operation
-    blockers = (*health.blockers[:MAX_BLOCKER_COUNT], *draft.blockers, *health.node_agent_blockers)
+    operation = builder.operation
+    blockers = (
+        *health.blockers[:MAX_BLOCKER_COUNT],
+        *builder.blockers,
+        *health.node_agent_blockers,
+    )
     if current := _index_blockers(blockers[:MAX_BLOCKER_COUNT]):
         if current.keys() == _index_blockers(pause.blockers).keys():
             return None
         return records.Paused(tuple(current.values()), needs_resume=False)
-    if has_active_job(draft.state, jobs):
+    if has_active_job(builder.state, jobs):
         return None
     if operation.automatic_resume_count >= MAX_AUTOMATIC_RESUME_COUNT:
         return records.Paused(pause.blockers, needs_resume=True)
-    if draft.now.unix_s > operation.window_end and not operation.is_holding:
+    if builder.now.unix_s > operation.window_end and not operation.awaits_finalize:
         closed = Blocker("window_closing", "window", "the window ended during the pause")
         return records.Paused((closed,), needs_resume=True)
     return records.Resumed(operation.window_end)

@@ -13,8 +13,8 @@ import math
 import msgspec
 
 from hitless.orchestrator.control import actions
-from hitless.orchestrator.control.draft import Draft
-from hitless.orchestrator.control.limits import get_occupancy, is_held
+from hitless.orchestrator.control.builder import DecisionBuilder
+from hitless.orchestrator.control.limits import get_occupancy, is_paused_by_operator
 from hitless.orchestrator.control.pauses import get_health
 from hitless.orchestrator.control.signals import monitor_soak_signals
 from hitless.orchestrator.driver import Blocker
@@ -42,36 +42,36 @@ def get_soak_s(operation: Operation, step: str) -> float:
     return min(soak_s, MAX_BASELINE_S) if step == "stage" else soak_s
 
 
-def get_evidence(draft: Draft) -> actions.Evidence | None:
-    outcome = draft.get_outcome(_COLLECT)
+def get_evidence(builder: DecisionBuilder) -> actions.Evidence | None:
+    outcome = builder.get_outcome(_COLLECT)
     return outcome.value if outcome else None
 
 
-def monitor_evidence(draft: Draft) -> None:
-    if _needs_evidence(draft):
-        if draft.get_outcome(_STOP):
-            draft.discarded.append(_STOP)
-        if not draft.is_running(_STOP):
-            health = get_health(draft.observed) or actions.Health()
+def monitor_evidence(builder: DecisionBuilder) -> None:
+    if _needs_evidence(builder):
+        if builder.get_outcome(_STOP):
+            builder.discarded.append(_STOP)
+        if not builder.is_running(_STOP):
+            health = get_health(builder.observed) or actions.Health()
             blockers = (item for item in health.blockers if item.reason == "member_unreachable")
             nodes = frozenset(map(get_subject_node, blockers))
             action = actions.CollectEvidence(_COLLECT.subject, nodes, health.kind == "outage")
-            draft.repeat(action, EVIDENCE_INTERVAL_S)
-    elif draft.state.may_have_probes and not draft.is_running(_COLLECT):
-        outcome = draft.get_outcome(_STOP)
+            builder.repeat(action, EVIDENCE_INTERVAL_S)
+    elif builder.state.may_have_probes and not builder.is_running(_COLLECT):
+        outcome = builder.get_outcome(_STOP)
         if not (outcome and outcome.value):
-            draft.repeat(_STOP, _RETRY_INTERVAL_S)
+            builder.repeat(_STOP, _RETRY_INTERVAL_S)
 
 
-def is_evidence_stopping(draft: Draft) -> bool:
-    is_running = draft.is_running(_COLLECT) or draft.is_running(_STOP)
-    return is_running and not _needs_evidence(draft)
+def is_evidence_stopping(builder: DecisionBuilder) -> bool:
+    is_running = builder.is_running(_COLLECT) or builder.is_running(_STOP)
+    return is_running and not _needs_evidence(builder)
 
 
-def require_step_soak(draft: Draft, step: PlanStep) -> bool:
+def require_step_soak(builder: DecisionBuilder, step: PlanStep) -> bool:
     """Return whether the finished `step` needs no further soak."""
-    if is_soak_due(draft.operation, step):
-        advance_step_soak(draft, step.name)
+    if is_soak_due(builder.operation, step):
+        advance_step_soak(builder, step.name)
         return False
     return True
 
@@ -92,47 +92,49 @@ def is_soak_due(operation: Operation, step: PlanStep) -> bool:
     )
 
 
-def advance_step_soak(draft: Draft, step: str) -> None:
-    started_at = draft.operation.soaks.start_times.get(step)
+def advance_step_soak(builder: DecisionBuilder, step: str) -> None:
+    started_at = builder.operation.soaks.start_times.get(step)
     if started_at is None:
-        if draft.may_start:
-            draft.propose(records.StepSoakStarted(step))
-    elif may_end_soak(draft, step, started_at, actions.CheckChangedNodes(step, started_at)):
-        draft.propose(records.StepSoakFinished(step))
+        if builder.may_start:
+            builder.propose(records.StepSoakStarted(step))
+    elif may_end_soak(builder, step, started_at, actions.CheckChangedNodes(step, started_at)):
+        builder.propose(records.StepSoakFinished(step))
 
 
 def may_end_soak(
-    draft: Draft, name: str, started_at: float, check: actions.Action[actions.NodeCheck]
+    builder: DecisionBuilder, name: str, started_at: float, check: actions.Action[actions.NodeCheck]
 ) -> bool:
     """Every soak ends on its time, then the evidence, then `check`, then fresh signals."""
     commit = actions.CommitSoakStart(name, started_at)
-    if not (draft.require(commit) and (outcome := draft.get_outcome(commit))):
+    if not (builder.require(commit) and (outcome := builder.get_outcome(commit))):
         return False
     # Only the part before this leader is measured by the wall clock, which can jump.
     earlier_s = max(outcome.started.unix_s - started_at, 0)
-    end_s = outcome.started.monotonic_s - earlier_s + get_soak_s(draft.operation, name)
+    end_s = outcome.started.monotonic_s - earlier_s + get_soak_s(builder.operation, name)
     checked_s = math.inf
-    if draft.is_due(end_s) and _require_evidence(draft, name, started_at):
-        checked_s = _require_node_check(draft, check)
-    elif (result := draft.get_outcome(check)) and result.value == ():  # The soak is extended.
-        is_outdated = draft.now.monotonic_s - result.finished_s > _MAX_CHECK_AGE_S
-        draft.discarded += [check] * is_outdated
-    return monitor_soak_signals(draft, f"soak {name}", checked_s) and checked_s < math.inf
+    if builder.is_due(end_s) and _require_evidence(builder, name, started_at):
+        checked_s = _require_node_check(builder, check)
+    elif (result := builder.get_outcome(check)) and result.value == ():  # The soak is extended.
+        is_outdated = builder.now.monotonic_s - result.finished_s > _MAX_CHECK_AGE_S
+        builder.discarded += [check] * is_outdated
+    return monitor_soak_signals(builder, f"soak {name}", checked_s) and checked_s < math.inf
 
 
-def _require_node_check(draft: Draft, check: actions.Action[actions.NodeCheck]) -> float:
+def _require_node_check(
+    builder: DecisionBuilder, check: actions.Action[actions.NodeCheck]
+) -> float:
     """Return when `check` has passed, or infinity."""
-    if not draft.observed.fleet.stale:  # One of them may have reverted.
-        draft.require(check)
-    outcome = draft.get_outcome(check)
+    if not builder.observed.fleet.stale:  # One of them may have reverted.
+        builder.require(check)
+    outcome = builder.get_outcome(check)
     return outcome.finished_s if outcome and outcome.value == () else math.inf
 
 
-def _require_evidence(draft: Draft, name: str, started_at: float) -> bool:
+def _require_evidence(builder: DecisionBuilder, name: str, started_at: float) -> bool:
     """Return whether the evidence lets the elapsed soak end, and is journaled."""
-    if not draft.operation.is_analyzed:
+    if not builder.operation.is_analyzed:
         return True
-    if (evidence := get_evidence(draft)) is None:
+    if (evidence := get_evidence(builder)) is None:
         return False
     for (node, metric), missing_s in evidence.missing_durations_s.items():
         if missing_s >= _MISSING_EVIDENCE_TIMEOUT_S:
@@ -140,56 +142,56 @@ def _require_evidence(draft: Draft, name: str, started_at: float) -> bool:
             if owners := evidence.cordons.get(node):
                 remedy = f"it is cordoned by {', '.join(owners)}, so uncordon or defer it"
             detail = f"the soak has no sample of {metric}; {remedy}"
-            draft.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
+            builder.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
     for (node, metric), duration_s in evidence.inconclusive_durations_s.items():
         if duration_s >= _INCONCLUSIVE_EVIDENCE_TIMEOUT_S:
             detail = (
                 f"{metric} is too noisy to tell a gross defect from load; reduce the load,"
                 " or roll back; `hitless set --soak 0s` skips all soaks"
             )
-            draft.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
-    min_observation_s = min(get_soak_s(draft.operation, name), _MIN_OBSERVATION_S)
+            builder.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
+    min_observation_s = min(get_soak_s(builder.operation, name), _MIN_OBSERVATION_S)
     return bool(
-        draft.may_start
+        builder.may_start
         and evidence.observed_s >= min_observation_s
         and evidence.sampled_durations_s.get(started_at, math.inf) >= min_observation_s
         and not (evidence.missing_durations_s or evidence.is_undecided)
         and not evidence.inconclusive_durations_s
-        and draft.require(actions.RecordEvidence(name, started_at))
+        and builder.require(actions.RecordEvidence(name, started_at))
     )
 
 
-def revert_harm(draft: Draft) -> bool:
+def revert_regression(builder: DecisionBuilder) -> bool:
     """Restore the harmed nodes and undo the harmful steps. Return whether any remains."""
-    state, soaks = draft.state, draft.operation.soaks
+    state, soaks = builder.state, builder.operation.soaks
     if not (soaks.harmed_nodes or soaks.harmful_steps):
         return False
     nodes = [node for node in soaks.list_nodes_to_restore() if node not in state.deferred_hosts]
-    if not is_held(draft.operation):
+    if not is_paused_by_operator(builder.operation):
         for node in nodes:
-            _restore_node(draft, soaks.changes[node])
+            _restore_node(builder, soaks.changes[node])
         if soaks.harmful_steps:
             undo = actions.UndoStep(soaks.harmful_steps[0])
-            if draft.observe(undo):
-                draft.propose(records.StepUndone(undo.subject))
+            if builder.observe(undo):
+                builder.propose(records.StepUndone(undo.subject))
             else:
-                draft.repeat(undo, EVIDENCE_INTERVAL_S)
+                builder.repeat(undo, EVIDENCE_INTERVAL_S)
     return bool(nodes or soaks.harmful_steps)
 
 
-def _restore_node(draft: Draft, change: records.MaintenanceStarted) -> None:
+def _restore_node(builder: DecisionBuilder, change: records.MaintenanceStarted) -> None:
     role = get_role_name(change.role)
-    occupancy = get_occupancy(draft.state, role, runs_guests=change.runs_guests)
+    occupancy = get_occupancy(builder.state, role, runs_guests=change.runs_guests)
     has_slot = not (occupancy.is_full or change.rack in occupancy.full_racks)
-    if has_slot and change.node not in draft.state.maintenances:
+    if has_slot and change.node not in builder.state.maintenances:
         if change.runs_guests and change.strategy == "switch":  # Any guest may have arrived since.
             change = msgspec.structs.replace(change, strategy="partial_drain")
-        draft.propose(change)
+        builder.propose(change)
 
 
-def _needs_evidence(draft: Draft) -> bool:
+def _needs_evidence(builder: DecisionBuilder) -> bool:
     """A pause can last for hours, so canaries stay observed in it until harm restores them."""
-    operation, finished_steps = draft.operation, draft.operation.finished_steps
+    operation, finished_steps = builder.operation, builder.operation.finished_steps
     if (pause := operation.pause) and pause.needs_resume:
         forbids_restore = any(item.reason in _REASONS_WITHOUT_EVIDENCE for item in pause.blockers)
         if (
@@ -198,7 +200,7 @@ def _needs_evidence(draft: Draft) -> bool:
             or not any(operation.soaks.canaries.values())
         ):
             return False
-    if not operation.is_analyzed or operation.is_holding or "stage" not in finished_steps:
+    if not operation.is_analyzed or operation.awaits_finalize or "stage" not in finished_steps:
         return False
     return any(
         (step.kind == "role" and step.name not in finished_steps) or is_soak_due(operation, step)

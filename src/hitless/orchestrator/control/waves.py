@@ -3,7 +3,7 @@
 import math
 
 from hitless.orchestrator.control import actions, soaks
-from hitless.orchestrator.control.draft import Draft
+from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.state import Operation
 
@@ -19,9 +19,9 @@ def is_canary_wave(operation: Operation) -> bool:
     return operation.is_analyzed and operation.wave_index == 0 and not is_last_wave(operation)
 
 
-def count_free_slots(draft: Draft, *, needs_canary: bool) -> float:
+def count_free_slots(builder: DecisionBuilder, *, needs_canary: bool) -> float:
     """Return how many more hosts the current wave may complete."""
-    operation = draft.operation
+    operation = builder.operation
     if is_last_wave(operation):
         return math.inf
     free_count = operation.plan.wave_sizes[operation.wave_index] - len(operation.completed_hosts)
@@ -29,36 +29,36 @@ def count_free_slots(draft: Draft, *, needs_canary: bool) -> float:
         return 0
     if is_canary_wave(operation):
         free_count = len(operation.plan.nodes) if needs_canary else 0
-    if free_count <= 0 and (outcome := draft.get_outcome(_build_wait(operation))):
+    if free_count <= 0 and (outcome := builder.get_outcome(_build_wait(operation))):
         return int(outcome.value is False)  # One more drain moves guests onto the empty hosts.
     return free_count
 
 
-def advance_soak(draft: Draft) -> None:
+def advance_soak(builder: DecisionBuilder) -> None:
     """The wave is complete, and no host is in maintenance."""
-    operation = draft.operation
+    operation = builder.operation
     index, soak_started_at = operation.wave_index, operation.soak_started_at
     if soak_started_at is None:
-        is_observed = not operation.is_analyzed or soaks.get_evidence(draft)
+        is_observed = not operation.is_analyzed or soaks.get_evidence(builder)
         if (
-            draft.may_start
+            builder.may_start
             and is_observed
-            and (not _needs_guests(draft) or draft.require(_build_wait(operation)))
+            and (not _needs_guests(builder) or builder.require(_build_wait(operation)))
         ):
-            draft.propose(records.SoakStarted(index))
+            builder.propose(records.SoakStarted(index))
         return
     name = f"wave:{index + 1}"
     check = actions.CheckWave("soak", soak_started_at)
-    if draft.require(actions.RecordWaveBaselines("soak", soak_started_at)) and soaks.may_end_soak(
-        draft, name, soak_started_at, check
+    if builder.require(actions.RecordWaveBaselines("soak", soak_started_at)) and soaks.may_end_soak(
+        builder, name, soak_started_at, check
     ):
-        draft.propose(records.SoakFinished(index))
+        builder.propose(records.SoakFinished(index))
 
 
-def _needs_guests(draft: Draft) -> bool:
+def _needs_guests(builder: DecisionBuilder) -> bool:
     """Without probes of the driver, a drained canary proves nothing. Creates go to it first."""
-    operation, evidence = draft.operation, soaks.get_evidence(draft)
-    roles = (item.role for item in draft.observed.backlogs.values() if item.role.runs_guests)
+    operation, evidence = builder.operation, soaks.get_evidence(builder)
+    roles = (item.role for item in builder.observed.backlogs.values() if item.role.runs_guests)
     if evidence and all(role.name in evidence.probed_roles for role in roles):
         return False
     next_size = operation.plan.wave_sizes[operation.wave_index + 1]

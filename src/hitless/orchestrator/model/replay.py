@@ -218,7 +218,9 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             _apply_to_soaks(operation, entry)
         case records.Paused():
             operation.paused_at = operation.paused_at if operation.pause else time
-            if _list_accepted(record) - _list_accepted(operation.pause):
+            if _list_blockers_needing_resume(record) - _list_blockers_needing_resume(
+                operation.pause
+            ):
                 operation.blocker_sequence = entry.sequence
             operation.pause = record
             if any(item.reason == "journal_restored" for item in record.blockers):
@@ -266,7 +268,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             raise JournalError(f"entry {entry.sequence} needs its node in maintenance: {record}")
 
 
-def _list_accepted(pause: records.Paused | None) -> set[tuple[str, str]]:
+def _list_blockers_needing_resume(pause: records.Paused | None) -> set[tuple[str, str]]:
     """Return the blockers that only a resume would end."""
     blockers = pause.blockers if pause and pause.needs_resume else ()
     return {(item.reason, item.subject) for item in blockers}

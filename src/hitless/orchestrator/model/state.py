@@ -106,7 +106,7 @@ class Operation:
         return self.is_finalize_requested or self.policy.finalize
 
     @property
-    def is_holding(self) -> bool:
+    def awaits_finalize(self) -> bool:
         return self.is_ready and not self.may_finalize
 
     @property
@@ -119,7 +119,7 @@ class Operation:
             return self.result
         if self.pause:
             return "paused"
-        if self.is_holding:
+        if self.awaits_finalize:
             return "ready_to_finalize"
         return "rolling_back" if self.is_rollback else "running"
 
@@ -135,7 +135,7 @@ class Operation:
 
     def needs_new_window(self, unix_s: float) -> bool:
         """Whether a resume is refused unless it names a window. The hold needs none."""
-        return self.has_explicit_window and self.window_end <= unix_s and not self.is_holding
+        return self.has_explicit_window and self.window_end <= unix_s and not self.awaits_finalize
 
     def count_soak_time(self, time: float) -> None:
         """Call it before a soak starts or ends. Soaks of different roles overlap."""

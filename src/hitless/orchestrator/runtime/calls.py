@@ -7,7 +7,7 @@ from typing import TypeVar
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model.policy import CLOUD_RETRY_S
 from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError
-from hitless.rpc.tasks import run_concurrently as run_concurrently
+from hitless.rpc.tasks import run_concurrently
 
 T = TypeVar("T")
 R = TypeVar("R")

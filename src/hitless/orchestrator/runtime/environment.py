@@ -1,4 +1,4 @@
-"""What the orchestrator is given, and the pair of releases that an operation moves between."""
+"""What the orchestrator is given."""
 
 import asyncio
 import dataclasses
@@ -8,12 +8,11 @@ from typing import Protocol
 from hitless.orchestrator.driver import Blocker, Driver, Node
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
-from hitless.orchestrator.model.errors import NotFoundError as NotFoundError
-from hitless.orchestrator.model.errors import RefusedError as RefusedError
+from hitless.orchestrator.model.errors import NotFoundError, RefusedError
 from hitless.orchestrator.model.hooks import HookKind, Hooks
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.signals import SignalGate, Signals
-from hitless.orchestrator.model.transition import Transition as Transition
+from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle

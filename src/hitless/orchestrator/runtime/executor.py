@@ -14,8 +14,8 @@ from collections.abc import AsyncIterator, Callable
 from typing import Any, NoReturn
 
 from hitless.orchestrator.control import actions
+from hitless.orchestrator.control.builder import Decision
 from hitless.orchestrator.control.decide import decide
-from hitless.orchestrator.control.draft import Decision
 from hitless.orchestrator.control.fleet import FleetReport
 from hitless.orchestrator.control.observations import (
     Failure,

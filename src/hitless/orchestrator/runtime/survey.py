@@ -7,11 +7,10 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.plan import NodePlan
-from hitless.orchestrator.planning.survey import Survey as Survey
-from hitless.orchestrator.planning.survey import find_remaining_nodes as find_remaining_nodes
-from hitless.orchestrator.planning.survey import has_other_successors
-from hitless.orchestrator.planning.survey import is_on_release as is_on_release
-from hitless.orchestrator.planning.survey import select_part as select_part
+from hitless.orchestrator.planning.survey import (
+    Survey,
+    has_other_successors,
+)
 from hitless.orchestrator.runtime.calls import (
     NODE_RETRY_S,
     call_with_retry,

@@ -2,9 +2,9 @@
 
 import asyncio
 
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.records import ManualCommand
 from hitless.orchestrator.model.status import ReleaseStatus
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.bundle import Bundle, BundleError
 from hitless.server.api.messages import RemoveUploadReply
 from hitless.server.api.routing import Call, Endpoint

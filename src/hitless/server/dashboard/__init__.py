@@ -1,1 +1,1 @@
-"""The dashboard: its page, its routes, and the evidence that it shows."""
+"""The dashboard: its page and its routes."""

@@ -3,9 +3,9 @@
 import hashlib
 import time
 
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.policy import Duration, HostCount, Policy
 from hitless.orchestrator.model.state import Operation
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.configuration import Strict
 from hitless.server.api.messages import Text
 from hitless.server.api.routing import Call, SequenceNumber

@@ -8,7 +8,7 @@ from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from hitless.server.api.routing import create_error_response
-from hitless.server.dashboard.peers import Peers
+from hitless.server.monitoring.peers import Peers
 from hitless.server.storage.directory import get_origin
 
 _SECURITY_HEADERS = {

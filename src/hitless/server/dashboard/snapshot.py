@@ -12,10 +12,10 @@ from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.model.status import HostState, HostStatus, Status
 from hitless.orchestrator.model.timing import Timing
 from hitless.protocol.installation import is_hitless_release
-from hitless.server.dashboard.api_probes import ApiState
-from hitless.server.dashboard.api_series import ApiSample
-from hitless.server.dashboard.fleet import Fleet
-from hitless.server.dashboard.history import JournalLine, OperationStart, Pause
+from hitless.server.monitoring.api_probes import ApiState
+from hitless.server.monitoring.api_series import ApiSample
+from hitless.server.monitoring.fleet import Fleet
+from hitless.server.monitoring.history import JournalLine, OperationStart, Pause
 
 _MAX_COMPARISON_COUNT = 20
 _MAX_MIGRATION_COUNT = 100

@@ -16,9 +16,8 @@ from typing import NoReturn
 
 from hitless.database.client import Database
 from hitless.server.storage.directory import is_leader_port_closed
-from hitless.server.storage.store import JournalStore, Lease
+from hitless.server.storage.store import LEASE_S, JournalStore, Lease
 
-LEASE_S = 3.0
 _RENEWAL_INTERVAL_S = 0.5
 _POLL_INTERVAL_S = 0.25
 _MIN_LEASE_AGE_S = 2 * _RENEWAL_INTERVAL_S  # Protects a live leader whose URL is wrong or filtered.

@@ -20,12 +20,12 @@ from hitless.node.client import NodeClient
 from hitless.orchestrator.driver import BlockedError, Node
 from hitless.orchestrator.model.clock import SystemClock
 from hitless.orchestrator.planning.drain.planner import create_planner
-from hitless.orchestrator.runtime.calls import map_concurrently, run_concurrently
+from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeUnreachableError, StaleEpochError
-from hitless.rpc.tasks import wait_for_event
+from hitless.rpc.tasks import run_concurrently, wait_for_event
 from hitless.rpc.tls import create_context
 from hitless.server.config import ServerConfig
 from hitless.server.drivers import ClosableDriver
@@ -35,7 +35,7 @@ from hitless.server.leadership.forecasts import Forecaster
 from hitless.server.leadership.hooks import CommandHooks
 from hitless.server.leadership.server_checks import DirectoryServerChecks
 from hitless.server.leadership.side_tasks import run_side_task
-from hitless.server.monitoring.signals import ConfiguredSignals
+from hitless.server.leadership.signals import ConfiguredSignals
 from hitless.server.storage.bundle_store import PostgresBundleStore
 from hitless.server.storage.bundles import BundleDirectory
 from hitless.server.storage.directory import publish_url

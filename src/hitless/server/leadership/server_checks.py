@@ -15,7 +15,7 @@ from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
 from hitless.protocol.certificates import CertificateStatus
 from hitless.rpc.tls import create_anonymous_context
 from hitless.server.config import ServerConfig
-from hitless.server.monitoring.peer_certificates import fetch_peer_certificates
+from hitless.server.leadership.peer_certificates import fetch_peer_certificates
 from hitless.server.storage.directory import list_urls
 
 _RESOLVE_TIMEOUT_S = 10.0

@@ -1,1 +1,1 @@
-"""Metrics, signals and webhooks."""
+"""What a server observes of the fleet, the API and the journal; its metrics and webhooks."""

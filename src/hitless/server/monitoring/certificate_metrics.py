@@ -15,7 +15,7 @@ from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError
 from hitless.protocol.usage import NODE_AGENT
 from hitless.rpc.tasks import TaskSet
 from hitless.server.leadership.leader import Leadership, Term
-from hitless.server.monitoring.peer_certificates import fetch_peer_certificates
+from hitless.server.leadership.peer_certificates import fetch_peer_certificates
 from hitless.server.storage.directory import list_urls
 
 _MAX_AGE_S = 10.0

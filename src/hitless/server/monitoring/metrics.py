@@ -10,7 +10,7 @@ from prometheus_client.registry import Collector
 
 from hitless.orchestrator.driver import PauseReason
 from hitless.orchestrator.model.status import HostState, State, Status
-from hitless.server.dashboard.fleet import Fleet
+from hitless.server.monitoring.fleet import Fleet
 from hitless.server.monitoring.monitor import Monitor
 
 

@@ -2,13 +2,13 @@
 
 from prometheus_client import CollectorRegistry
 
-from hitless.orchestrator.runtime.calls import run_concurrently
-from hitless.server.dashboard.api_probes import ApiProber
-from hitless.server.dashboard.fleet import FleetObserver
-from hitless.server.dashboard.history import JournalFollower
-from hitless.server.dashboard.peers import Peers
+from hitless.rpc.tasks import run_concurrently
 from hitless.server.leadership.leader import Leadership
 from hitless.server.leadership.side_tasks import run_side_task
+from hitless.server.monitoring.api_probes import ApiProber
+from hitless.server.monitoring.fleet import FleetObserver
+from hitless.server.monitoring.history import JournalFollower
+from hitless.server.monitoring.peers import Peers
 
 
 class Monitor:

@@ -25,11 +25,16 @@ from hitless.orchestrator.model.records import (
 )
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalError, JournalState
-from hitless.server.leadership.election import LEASE_S
 from hitless.server.storage import driver_documents
 from hitless.server.storage.bundle_chunks import BundleRow, join_rows, split_rows
 from hitless.server.storage.driver_documents import RESTORED_EPOCH, DocumentRow
-from hitless.server.storage.store import JournalStore, Lease, check_format_version, decode_entry
+from hitless.server.storage.store import (
+    LEASE_S,
+    JournalStore,
+    Lease,
+    check_format_version,
+    decode_entry,
+)
 
 MAGIC = b"hitless-journal-backup-1\n"
 _CONTENT_OFFSET = len(MAGIC) + 32

@@ -9,7 +9,7 @@ from pathlib import Path
 from hitless.database.client import Connection, Database
 from hitless.database.standbys import StandbyMonitor
 from hitless.linux.files import Buffer
-from hitless.orchestrator.runtime.environment import RefusedError
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.protocol.bundle import Bundle, compute_digest, open_bundle
 from hitless.protocol.installation import RELEASE_PREFIX
 from hitless.protocol.node_api import StaleEpochError

@@ -4,8 +4,8 @@ import logging
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.status import ReleaseStatus
-from hitless.orchestrator.runtime.environment import RefusedError
 from hitless.protocol.bundle import Bundle, BundleError, load_bundle
 
 _log = logging.getLogger(__name__)

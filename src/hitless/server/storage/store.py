@@ -18,6 +18,7 @@ from hitless.orchestrator.model.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.storage.driver_documents import RESTORED_EPOCH, fetch_documents
 
+LEASE_S = 3.0
 PAGE_SIZE = 2000
 NO_EPOCH = -1  # Of a standby. No lease has it, so every append is refused.
 _SCHEMA_SQL = f"""

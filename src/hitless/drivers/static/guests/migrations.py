@@ -17,9 +17,9 @@ from hitless.drivers.static.guests.commands import CommandError, CommandRunner, 
 from hitless.drivers.static.guests.hosts import Hosts
 from hitless.drivers.static.guests.state import GuestState, GuestStore, MigrationRecord
 from hitless.orchestrator.driver import BlockedError, Blocker, Migration, Move
-from hitless.orchestrator.runtime.calls import run_concurrently
 from hitless.placement.model import Host
 from hitless.placement.rules import find_occupied_domains, find_refusal, get_free_mib
+from hitless.rpc.tasks import run_concurrently
 
 _RETAINED_COUNT = 200  # Of finished migrations.
 _SLOW_COMMAND_TIMEOUT_S = 1.0  # After this, one migration's command no longer delays the others.

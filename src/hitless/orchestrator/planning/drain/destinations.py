@@ -64,20 +64,20 @@ def plan_drain(
     `keeps_reserve`, a guest that would take from the reserve for creates stays unplaced.
     """
     copy_s = sum(guest.memory_mib for guest in guests) / get_drain_rate(source)
-    draft = _Draft(fleet, source, backlog_mib, copy_s)
+    builder = _Draft(fleet, source, backlog_mib, copy_s)
     plan = DrainPlan()
     for guest in sorted(guests, key=lambda item: (-item.memory_mib, not item.group_id)):
-        destination = draft.find_destination(guest, source, avoided_hosts)
-        if destination is None and (avoided_hosts or draft.has_skipped_slow_host):
-            destination = draft.find_destination(guest, source, (), allows_slow_hosts=True)
+        destination = builder.find_destination(guest, source, avoided_hosts)
+        if destination is None and (avoided_hosts or builder.has_skipped_slow_host):
+            destination = builder.find_destination(guest, source, (), allows_slow_hosts=True)
         if destination is None and allow_evictions:
-            destination = draft.evict_for(guest, plan.evictions)
-        if destination is None or (keeps_reserve and draft.needs_reserve(guest, destination)):
+            destination = builder.evict_for(guest, plan.evictions)
+        if destination is None or (keeps_reserve and builder.needs_reserve(guest, destination)):
             plan.unplaced.append(guest)
         else:
-            plan.moves.append(draft.claim(guest, source, destination))
-    plan.missing_reserve_mib = draft.compute_missing_reserve_mib()
-    plan.waste_s = draft.estimate_waste_s()
+            plan.moves.append(builder.claim(guest, source, destination))
+    plan.missing_reserve_mib = builder.compute_missing_reserve_mib()
+    plan.waste_s = builder.estimate_waste_s()
     return plan
 
 

@@ -237,11 +237,11 @@ class EvidenceCollector:
         )
         shared_step, changes = self._find_shared_step(), self.operation.soaks.changes
         soak = shared_step.name if shared_step else f"role:{changes[harmful[0].node].role}"
-        self.record_harm(soak, blockers)
+        self.record_regression(soak, blockers)
         report_failure(Failure(blockers, needs_operator=True))
         await call_with_retry(lambda: self._environment.driver.set_preferred(()))
 
-    def record_harm(
+    def record_regression(
         self, soak: str, blockers: tuple[Blocker, ...], failed_nodes: Iterable[str] = ()
     ) -> None:
         """Pause the operation, and have what may have caused `blockers` reverted."""

@@ -139,7 +139,7 @@ class SoakChecks:
                 for node, items in failures.items()
                 if not all(names_other_node(item, node) for item in items)
             ]
-            self._evidence.record_harm(soak, tuple(blockers), nodes)
+            self._evidence.record_regression(soak, tuple(blockers), nodes)
         self._report_failure(Failure(tuple(outages or blockers)))
         await call_with_retry(lambda: self._driver.set_preferred(()))
         raise BlockedError(*(outages or blockers))

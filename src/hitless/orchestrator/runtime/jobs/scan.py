@@ -70,7 +70,7 @@ class NodeScanner:
         releases: Collection[str] = (floor,)
         operation = state.get_unfinished_operation()
         if operation:
-            if not (operation.pause or operation.is_holding):
+            if not (operation.pause or operation.awaits_finalize):
                 return {}  # Such a node pauses the operation.
             releases = operation.plan.list_releases()
         operation_id = state.operation.operation_id if state.operation else 0

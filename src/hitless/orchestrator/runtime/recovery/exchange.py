@@ -12,18 +12,13 @@ from typing import NoReturn
 from hitless.orchestrator.driver import BlockedError, Blocker, Driver
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.headers import build_fleet_header, build_node_header
-from hitless.orchestrator.runtime.calls import (
-    call_with_retry,
-    flatten_blockers,
-    map_concurrently,
-    run_concurrently,
-)
+from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.orchestrator.runtime.recovery.adoption import recover_late_node
 from hitless.orchestrator.runtime.recovery.comparison import count_witnesses, is_unrecovered
 from hitless.protocol.headers import FleetHeader, Header, NodeHeader, Position
 from hitless.protocol.node_api import NodeApi, StaleEpochError, UnknownMethodError
-from hitless.rpc.tasks import TaskSet, wait_for_event
+from hitless.rpc.tasks import TaskSet, run_concurrently, wait_for_event
 
 RETRY_INTERVAL_S = 5.0
 _LISTING_INTERVAL_S = 60.0  # For nodes that join.

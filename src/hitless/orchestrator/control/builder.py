@@ -28,7 +28,7 @@ class Decision:
     wake_s: float = math.inf  # The monotonic time at which unchanged inputs decide otherwise.
 
 
-class Draft:
+class DecisionBuilder:
     """Collects one decision about the operation. It never changes the inputs."""
 
     def __init__(

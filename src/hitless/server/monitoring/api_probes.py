@@ -13,11 +13,11 @@ import msgspec
 from prometheus_client import CollectorRegistry, Counter
 
 from hitless.database.client import BARRIER_CALL
-from hitless.orchestrator.runtime.calls import run_concurrently
 from hitless.protocol.node_api import StaleEpochError
+from hitless.rpc.tasks import run_concurrently
 from hitless.rpc.warning_throttle import WarningThrottle
-from hitless.server.dashboard.api_series import ApiSample, ApiSeries, add_probe
 from hitless.server.leadership.leader import Leadership, Term
+from hitless.server.monitoring.api_series import ApiSample, ApiSeries, add_probe
 
 ApiState = Literal["unknown", "up", "down", "unsupported"]
 _PROBE_INTERVAL_S = 0.5

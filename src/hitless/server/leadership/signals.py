@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from hitless.node.commands import run_command
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.signals import SignalGate
-from hitless.orchestrator.runtime.calls import run_concurrently
-from hitless.server.monitoring.prometheus import evaluate_signal
+from hitless.rpc.tasks import run_concurrently
+from hitless.server.leadership.prometheus import evaluate_signal
 from hitless.server.signal_config import PrometheusConfig, SignalConfig
 
 
