@@ -26,6 +26,7 @@ import json
 import os
 import re
 import signal
+import statistics
 import tempfile
 import time
 import tomllib
@@ -140,6 +141,19 @@ async def measure_phase(lab, database, operation):
     return started_at, ended_at, figures
 
 
+def compute_host_timeline_ms(history):
+    """Return the median time of each kind of record, from the start of a host's maintenance."""
+    started_at, offsets_s = {}, collections.defaultdict(list)
+    for entry in history:
+        node, kind = getattr(entry.record, "node", ""), type(entry.record).__name__
+        if kind == "MaintenanceStarted" and node.startswith("hollow-"):
+            started_at[node] = entry.time
+        elif node in started_at:
+            label = getattr(entry.record, "phase", "") or getattr(entry.record, "action", "")
+            offsets_s[f"{kind} {label}".strip()].append(entry.time - started_at[node])
+    return {kind: round(statistics.median(values) * 1000) for kind, values in offsets_s.items()}
+
+
 async def run_upgrade(lab, database):
     releases = list(map(str, lab.scenario.upgrade.releases))
     [(*_, contracted)] = await database.fetch(NAMES_SQL)
@@ -181,6 +195,7 @@ async def run_upgrade(lab, database):
         "pause_count": sum(isinstance(entry.record, records.Paused) for entry in history),
         "plan_s": plan_durations_s,
         "step_starts_s": step_starts_s,
+        "host_timeline_ms": compute_host_timeline_ms(history),
         "max_status_s": round(max_status_s, 2),
         "max_dashboard_s": round(max_dashboard_s, 2),
     }
