@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 import shutil
 import signal
 from pathlib import Path
@@ -38,7 +39,7 @@ class Server:
     def __init__(self, fleet, postgres_server):
         self._fleet = fleet
         self._postgres_server = postgres_server
-        self._epoch = 0
+        self.epoch = 0
         self.stack = contextlib.AsyncExitStack()
 
     async def open_database(self):
@@ -49,7 +50,7 @@ class Server:
 
     async def start(self):
         candidate = Candidate(self.database, "server")  # A server's epoch is the Unix time.
-        epoch = self._epoch = await candidate.win_election(lambda: self._epoch + 1)
+        epoch = self.epoch = await candidate.win_election(lambda: self.epoch + 1)
         await self.store.record_restore(epoch, 0)
         driver = DriverAdapter(await self._fleet.create_driver(epoch))
         self.stack.push_async_callback(driver.close)
@@ -74,7 +75,7 @@ class Server:
         """Also wait for the headers in flight, so that a test can replace their files."""
         await self.stack.aclose()
         for name, agent in self._fleet.agents.items():
-            await agent.create_client(self._epoch + 1).load_header(name)
+            await agent.create_client(self.epoch + 1).load_header(name)
 
     async def create_backup(self):
         return await backups.fetch_backup(self.database)
@@ -585,3 +586,34 @@ async def test_empty_database_recovers_from_the_replicas_of_0_2_1(fleet, server,
     assert count_step_runs(fleet) == ([0, 1, 1, 1] if name == "hold" else [0, 0, 0, 0])
     directory = get_header_path(fleet, "node-0").parent
     await wait_until(lambda: not list(directory.glob("replica-*")))
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_no_step_is_repeated_whenever_the_database_is_lost(fleet, server, seed):
+    """The database is lost three times, each a random number of entries after the last."""
+    generator, backup = random.Random(seed), None
+    await wait_until(lambda: all(read_header(fleet, node) for node in fleet.agents))
+
+    async def advance_upgrade():
+        """Return whether it has ended."""
+        state = server.leader.get_status().state
+        with contextlib.suppress(RefusedError, BlockedError):
+            if state == "idle" and await server.get_contracted() == "1":
+                await server.leader.apply("2", Policy(soak_s=0, finalize=True), actor="test")
+            elif state == "paused":
+                await server.leader.resume(actor="test", changes={"finalize": True})
+        return state in ("idle", "finalized") and await server.get_contracted() == "2"
+
+    for _ in range(3):
+        sequence = server.leader.state.sequence + generator.randint(2, 25)
+        while not await advance_upgrade() and server.leader.state.sequence < sequence:
+            await asyncio.sleep(0.001)
+        latest = await server.create_backup() if generator.random() < 0.3 else backup
+        await server.lose_database(backup)
+        await server.wait_for_recovery()
+        backup = latest
+    await wait_until(advance_upgrade, timeout_s=60)
+    assert [fleet.count_runs(name) for name in ("expand", "drop", "rename")] == [1, 1, 1]
+    assert fleet.count_runs("migrate") >= 1
+    assert await fleet.list_releases() == ["2", "2"]
+    assert await server.get_cordons() == {"node-0": (), "node-1": ()}

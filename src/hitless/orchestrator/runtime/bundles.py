@@ -62,10 +62,6 @@ class BundleCatalog(Mapping[str, Bundle]):
         stored = self._get_stored().get(release)
         return stored if stored and self._is_in_use(stored) else None
 
-    def list_stored(self) -> list[Bundle]:
-        """Return the bundles of recent upgrades, oldest first."""
-        return list(self._get_stored().values())
-
     def find_bundle(self, release: str, digest: str | None) -> Bundle:
         """Return the bundle with `digest`; without one, that of the release's latest upgrade."""
         bundle = self._get_stored().get(release)
@@ -94,7 +90,7 @@ class BundleCatalog(Mapping[str, Bundle]):
         releases = operation.plan.list_releases()
         bundles = [self[release] for release in releases if release in self]
         bundles = [bundle for bundle in bundles if self._is_in_use(bundle)]
-        digests = {bundle.digest for bundle in self.list_stored()}
+        digests = {bundle.digest for bundle in self._get_stored().values()}
         if any(bundle.digest not in digests for bundle in bundles):
             await self._save_bundles(bundles)
 

@@ -18,7 +18,6 @@ from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.orchestrator.model.headers import build_fleet_header, describe_reboot
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
-from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.planner import build_plan
 from hitless.orchestrator.planning.survey import Survey, find_remaining_nodes
@@ -28,6 +27,7 @@ from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.orchestrator.runtime.recovery import platforms
 from hitless.orchestrator.runtime.recovery.comparison import Finding
 from hitless.orchestrator.runtime.recovery.lost_cordons import remove_lost_cordons
+from hitless.orchestrator.runtime.recovery.operations import describe_operation
 from hitless.orchestrator.runtime.survey import list_hosts, survey_nodes
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
@@ -45,41 +45,6 @@ _UNKNOWN_STEPS_DETAIL = (
     "; no node has a header, so any schema step may have run unrecorded: `resume` or `finalize`"
     " runs it again, and `rollback` does not undo it"
 )
-
-
-def derive_version(fleet: FleetHeader) -> CloudVersion | None:
-    """Return None before the first upgrade."""
-    cap = contracted = fleet.cloud_release
-    operation = fleet.operation
-    if operation and not (operation.is_rollback or is_hitless_release(operation.new_release)):
-        cap = operation.new_release if "activate" in operation.finished_steps else cap
-        if "commit_contract" in operation.finished_steps:
-            cap = contracted = operation.new_release
-    return CloudVersion(cap, cap, contracted) if contracted else None
-
-
-def select_operation(
-    state: JournalState, fleet: FleetHeader, version: CloudVersion
-) -> OperationHeader | None:
-    """Return the operation that the journal has yet to finish, or whose end the cloud has lost."""
-    if (operation := fleet.operation) is None or not operation.is_finished:
-        return operation
-    backup = state.discarded_operation
-    if backup and backup.newer_release in operation.list_new_releases():
-        return operation
-    target = operation.old_release if operation.is_rollback else operation.new_release
-    is_settled = is_hitless_release(target) or version == CloudVersion(target, target, target)
-    return None if is_settled else operation
-
-
-def describe_operation(operation: OperationHeader) -> str:
-    text = "the rollback of the upgrade" if operation.is_rollback else "the upgrade"
-    text += f" from release {operation.old_release} to {operation.new_release}"
-    if operation.replaced_releases:
-        text += f", which replaces {', '.join(operation.replaced_releases)}"
-    if operation.pause_cause:  # A resume accepts it too, and no harmed canary is restored any more.
-        text += f", which was paused for {operation.pause_cause}"
-    return f"is restored, and has lost the progress of {text}"
 
 
 async def recover_late_node(recorder: Recorder, driver: Driver, node: str, header: Header) -> None:
@@ -266,7 +231,8 @@ class Adoption:
             if platform != self._state.platforms.get(node) and not is_postponed:
                 self._submit(records.PlatformObserved(node, platform))
         # A driver without state of its own shows the schema itself, which may have lost commits.
-        has_state = self._environment.driver.get_saved_cordons("") is not None
+        driver = self._environment.driver
+        has_state = any(driver.get_saved_cordons(node) is not None for node in survey.nodes)
         for step in plan.steps:
             is_finished = step.name in operation.finished_steps and not operation.is_rollback
             if (is_committed and step.kind != "contract") or (

@@ -15,7 +15,7 @@ from hitless.orchestrator.runtime.bundles import BundleCatalog
 from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.recorder import Recorder
-from hitless.orchestrator.runtime.recovery import adoption, comparison
+from hitless.orchestrator.runtime.recovery import adoption, comparison, operations
 from hitless.orchestrator.runtime.recovery.comparison import DisagreementError, Finding
 from hitless.orchestrator.runtime.recovery.exchange import RETRY_INTERVAL_S, HeaderExchange
 from hitless.orchestrator.runtime.recovery.guards import GuardedDriver, GuardedNodes
@@ -85,7 +85,7 @@ class Recovery:
             try:
                 finding = await self._read_headers()
                 if operation := finding.fleet.operation:
-                    subject = adoption.describe_operation(operation)
+                    subject = operations.describe_operation(operation)
                 await self._adopt_finding(finding)
                 is_delayed = self._state.max_format_version or (is_optional and self._has_old_agent)
                 if not (self._state.recovery.fleet_id or is_delayed):
@@ -178,7 +178,7 @@ class Recovery:
             submit(records.DriverStateRestored("initial_release"))
         if state.is_restored:
             await driver.restore_version(
-                adoption.derive_version(finding.fleet) if finding.headers else None
+                operations.derive_version(finding.fleet) if finding.headers else None
             )
         await self._restore_cordons(finding)
         version = await driver.get_version()
@@ -187,7 +187,7 @@ class Recovery:
             comparison.check_releases(state, finding, version.contracted, running)
         if state.is_restored:
             attempt = adoption.Adoption(self._environment, self._bundles, finding)
-            if operation := adoption.select_operation(state, finding.fleet, version):
+            if operation := operations.select_operation(state, finding.fleet, version):
                 elapsed_s = asyncio.get_running_loop().time() - self._started_s
                 await attempt.adopt_operation(operation, version, elapsed_s)
             else:
