@@ -154,7 +154,7 @@ def change_inventory(machines):
     assert {machines[name].run_script(show_setting) for name in CONTROL_NODES} == {"128MB"}
     assert list_process_ids(hosts) == process_ids
     assert control.run_script("pgrep -x haproxy") == proxy_ids
-    assert list_daemon_versions(machines) == {"0.3.0"}
+    assert list_daemon_versions(machines) == {"0.4.0"}
     for address, name in (("10.5.0.10:443", "control-0"), ("10.1.0.10:7003", "control-0-server")):
         operator.wait_until_succeeds(
             f"openssl s_client -connect {address} </dev/null | openssl x509"
