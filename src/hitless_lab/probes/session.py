@@ -198,7 +198,9 @@ class GuestSession:
             return reply.error, first, second
         match reply.operation:
             case Operation.READ_PAGE:
-                expected = protocol.compute_page(self.guest.seed, first, reply.first, reply.second)
+                expected = protocol.compute_page(
+                    self.guest.seed, first, reply.first, reply.second, self.guest.changed_word_count
+                )
                 return 0 if reply.payload == expected else errno.EBADMSG, first, reply.first
             case Operation.READ_BLOCK:
                 return self._interpret_block(first, reply.payload)
