@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from hitless_cloud.linux import fork_canary
 from hitless_cloud.linux.fork_canary import ForkCanary
 from hitless_cloud.services.hypervisor.migration.memory.untracked import UntrackedWrites
 
@@ -123,6 +124,14 @@ def test_fork_of_a_program_without_relocations_is_noticed(tmp_path):
         process.stdin.write(b"1")
         process.stdout.read(1)
         assert [canary.consume_fork(), canary.consume_fork()] == [True, False]
+
+
+@pytest.mark.parametrize("bit", [12, 20], ids=["always set", "never set"])
+def test_page_flag_with_another_meaning_is_refused(monkeypatch, bit):
+    fork_canary.check_page_flag.cache_clear()
+    monkeypatch.setattr(fork_canary, "_ANON_EXCLUSIVE", 1 << bit)  # KPF_ANON, KPF_NOPAGE.
+    with pytest.raises(OSError, match="shows no forks"), watch_process():
+        pass
 
 
 def test_brief_duplicate_of_the_mapping_is_noticed_in_every_thread():

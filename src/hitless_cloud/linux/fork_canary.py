@@ -2,13 +2,16 @@
 
 A fork shares each anonymous page, and so clears its flag PG_anon_exclusive. Only a write or a pin
 sets it again. The canary is such a page that the process cannot write: one of its executable that
-the loader has relocated.
+the loader has relocated. The flag's bit is no stable interface: `check_page_flag` tests it.
 """
 
 import array
 import ctypes
+import functools
 import os
+import socket
 import struct
+import subprocess
 from pathlib import Path
 
 from hitless_cloud.linux import libc
@@ -17,6 +20,8 @@ from hitless_cloud.linux.userfaultfd import PAGE_SIZE
 _STATE_SHIFT, _PRESENT_AND_ANONYMOUS = 61, 0b100  # In pagemap: present, swapped, file.
 _FRAME_MASK = (1 << 55) - 1
 _ANON_EXCLUSIVE = 1 << 34  # In kpageflags. It shares the bit of KPF_OWNER_2 or KPF_MAPPEDTODISK.
+_CHECK_SCRIPT = "echo; read _; (exit); echo; read _"  # The subshell is a fork.
+_CHECK_TIMEOUT_S = 10.0
 
 
 class ForkCanary:
@@ -67,6 +72,28 @@ class ForkCanary:
 
     def _read_pagemap(self, address: int, page_count: int) -> "array.array[int]":
         return _read_words(f"/proc/{self._pid}/pagemap", address // PAGE_SIZE, page_count)
+
+
+@functools.cache
+def check_page_flag() -> None:
+    """Raise OSError unless a canary notices exactly the one fork of a shell. Blocks."""
+    channel, shell_end = socket.socketpair()
+    with channel, shell_end:
+        channel.settimeout(_CHECK_TIMEOUT_S)
+        command, descriptor = ["/bin/sh", "-c", _CHECK_SCRIPT], shell_end.fileno()
+        shell = subprocess.Popen(command, stdin=descriptor, stdout=descriptor)
+        try:
+            channel.recv(1)
+            canary = ForkCanary(shell.pid)
+            results = [canary.consume_fork()]
+            channel.send(b"\n")
+            channel.recv(1)
+            results += [canary.consume_fork(), canary.consume_fork()]
+        finally:
+            shell.kill()
+            shell.wait()
+    if results != [False, True, False]:
+        raise OSError(f"this kernel's page flag {_ANON_EXCLUSIVE:#x} shows no forks: {results=}")
 
 
 def _read_words(path: str, index: int, count: int) -> "array.array[int]":

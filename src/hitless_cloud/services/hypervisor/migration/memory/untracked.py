@@ -13,7 +13,7 @@ import os
 import stat
 from pathlib import Path
 
-from hitless_cloud.linux.fork_canary import ForkCanary
+from hitless_cloud.linux.fork_canary import ForkCanary, check_page_flag
 from hitless_cloud.linux.syscall_counter import SyscallCounter
 
 _CHILD_FAULTS_INDEX = 8  # Of cminflt in /proc/PID/stat, after the command's name.
@@ -32,6 +32,7 @@ class UntrackedWrites:
 
     def __init__(self, pid: int, memory: int, address: int) -> None:
         """`address` is that of the tracked mapping of the RAM's descriptor `memory`."""
+        check_page_flag()
         status = os.fstat(memory)
         self._pid = pid
         self._file_id = (
