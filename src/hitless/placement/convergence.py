@@ -7,8 +7,7 @@ from typing import NamedTuple
 TARGET_FINAL_COPY_S = 0.005
 MAX_FINAL_COPY_S = 0.1
 MAX_ROUND_COUNT = 30
-SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size has stalled.
-MAX_STALLED_ROUND_COUNT = 3
+SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size shrinks too slowly.
 MAX_THROTTLE_RATIO = 0.4
 # The limits of the built-in engine (journal/design/page-path.md).
 LINK_EFFICIENCY = 0.95  # The rest is headers, and the gaps between rounds.
@@ -36,8 +35,8 @@ def predict_precopy(
         previous_mib = round_mib
         round_mib = min(working_set_mib, dirty_mib_per_s * round_mib / copy_mib_per_s)
         copied_mib += round_mib
-        is_stalled = round_mib > SHRINK_RATIO * previous_mib
-        if round_mib <= TARGET_FINAL_COPY_S * copy_mib_per_s or is_stalled:
+        is_slow = round_mib > SHRINK_RATIO * previous_mib
+        if round_mib <= TARGET_FINAL_COPY_S * copy_mib_per_s or is_slow:
             break
     final_copy_s = round_mib / copy_mib_per_s
     return Precopy(final_copy_s <= MAX_FINAL_COPY_S, copied_mib, final_copy_s)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.planning.drain.links import find_path, get_drain_rate, get_path_rate
-from hitless.placement.convergence import TARGET_FINAL_COPY_S, predict_precopy
+from hitless.placement.convergence import MAX_ROUND_COUNT, TARGET_FINAL_COPY_S, predict_precopy
 from hitless.placement.model import Guest, Host
 
 # From the start of a migration to its first byte, plus from its switchover to its completion.
@@ -82,9 +82,10 @@ def find_guest_blocker(guest: Guest, host: Host, throttle_ratio: float = 0) -> B
 
 
 def describe_busy_guest(guest: Guest, host: Host) -> Blocker:
+    link_mib_per_s = get_drain_rate(host)
     detail = (
         f"guest {guest.guest_id} on {host.name} dirties {guest.dirty_mib_per_s or 0:.0f} MiB/s,"
-        f" and its link copies {get_drain_rate(host):.0f} MiB/s"
+        f" and its link of {link_mib_per_s:.0f} MiB/s cannot catch up in {MAX_ROUND_COUNT} rounds"
     )
     return Blocker("migration_not_converging", guest.guest_id, detail)
 

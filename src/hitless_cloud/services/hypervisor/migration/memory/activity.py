@@ -88,8 +88,15 @@ class ActivityMeter:
     def finish_sample(self) -> None:
         if len(self._windows) < len(WINDOWS_S):
             return
-        long_term_mib = self._interval_mib
-        if long_term_mib > _SATURATION_RATIO * self._windows[-1][1]:
+        long_term_mib, is_growing = (
+            self._interval_mib,
+            self._windows[-1][1] > 2 * self._windows[-2][1],
+        )
+        if not long_term_mib and is_growing and self._windows[-1][1] >= IDLE_MIB:
+            long_term_mib = (
+                self.tracker.resident_size / MIB
+            )  # The worst case, until the next sample.
+        elif long_term_mib > _SATURATION_RATIO * self._windows[-1][1]:
             start_time = time.monotonic() - WORKING_SET_HORIZON_S
             hit_count = sum(write_time > start_time for write_time in self._probe_times.values())
             if hit_count >= _MIN_PROBE_HIT_COUNT:

@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterator, Mapping
 from hitless.placement.convergence import (
     MAX_FINAL_COPY_S,
     MAX_ROUND_COUNT,
-    MAX_STALLED_ROUND_COUNT,
     SHRINK_RATIO,
     TARGET_FINAL_COPY_S,
 )
@@ -33,6 +32,8 @@ from hitless_cloud.services.hypervisor.migration.protocol.parking import (
 )
 from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream, gather_or_cancel
 
+_PROGRESS_RATIO = 0.98  # A round above this share of the smallest so far has stalled.
+_MAX_STALLED_ROUND_COUNT = 3
 _WRITE_DURATION_S = 0.002  # How soon a stream yields the link to a paused guest.
 _MIN_WRITE_BYTES, _MAX_WRITE_BYTES = 64 << 10, 256 << 10
 # Stays in the CPU's cache, and lets both ends work in parallel on a small round. Only the first
@@ -67,7 +68,7 @@ class Precopy:
         self._processes = processes
         self._admitted_bytes_per_s = link_mib_per_s * MIB  # 0 for no limit.
         self._report_progress = report_progress
-        self._round_count = self._round_size = 0
+        self._round_count = self._cached_round_count = self._round_size = 0
         self._scan_s = 0.0
         self._sent_sizes = dict.fromkeys(processes or [stream], 0)  # Each thread updates its own.
         for page_stream, process in processes.items():
@@ -88,36 +89,24 @@ class Precopy:
 
     async def converge(self, max_throttle_ratio: float) -> None:
         """Copy at least one round. Raises MigrationError if the rest stays too large."""
-        if not self._round_count:
-            await self._copy_first_round()
-        stalled_count, remaining_round_count = 0, MAX_ROUND_COUNT
-        while True:
-            pages = await self._scan_for_round()
-            remaining_s = pages.data_size / self.bytes_per_s
-            # The round that fills the cache is no faster, but those after it are.
-            is_filling_cache = self.cache_size > 0 and self._round_count <= 2
-            is_stalled = pages.data_size > SHRINK_RATIO * self._round_size and not is_filling_cache
-            stalled_count = stalled_count + 1 if is_stalled else 0
-            remaining_round_count -= 1
-            if stalled_count > 1 and self.throttle.ratio < max_throttle_ratio:
-                self.throttle.ratio, stalled_count = max_throttle_ratio, 0
-            is_final = stalled_count == MAX_STALLED_ROUND_COUNT or not remaining_round_count
-            if is_final and remaining_s > MAX_FINAL_COPY_S:
-                raise self._describe_divergence(pages.data_size)
-            await self._copy_round(pages)
-            if remaining_s <= (MAX_FINAL_COPY_S if is_stalled or is_final else TARGET_FINAL_COPY_S):
-                return
+        with self._keep_reporting_progress():
+            if not self._round_count:
+                await self._copy_first_round()
+            await self._copy_later_rounds(max_throttle_ratio)
 
     async def idle_until(self, released: asyncio.Event) -> None:
         """Copy the first round, and then only an occasional one, until `released` is set."""
-        await self._copy_first_round()
-        interval_s = _MIN_IDLE_INTERVAL_S
-        while not await wait_for_event(released, interval_s):
+        with self._keep_reporting_progress():
+            await self._copy_first_round()
+        round_s = 0.0
+        while True:
+            self._report_progress(self.copied_size / MIB)
+            interval_s = max(_MIN_IDLE_INTERVAL_S, round_s / _MAX_IDLE_DUTY_RATIO)
+            if await wait_for_event(released, interval_s):
+                return
             start_time = time.monotonic()
             await self._copy_round(await self._scan_for_round())
-            self._report_progress(self.copied_size / MIB)
             round_s = time.monotonic() - start_time
-            interval_s = max(_MIN_IDLE_INTERVAL_S, round_s / _MAX_IDLE_DUTY_RATIO)
 
     @contextlib.contextmanager
     def send_last_round(self, pages: PageSet) -> Iterator[None]:
@@ -142,6 +131,29 @@ class Precopy:
         await self._scan_for_round()
         await self._copy_round(self._tracker.list_tracked_pages())
 
+    async def _copy_later_rounds(self, max_throttle_ratio: float) -> None:
+        slow_count = stalled_count = 0
+        smallest_size = self._round_size
+        for remaining_round_count in reversed(range(MAX_ROUND_COUNT)):
+            pages = await self._scan_for_round()
+            size, remaining_s = pages.data_size, pages.data_size / self.bytes_per_s
+            # The round that fills the cache is no faster, but those after it are.
+            is_comparable = not self.cache_size or self._cached_round_count > 1
+            is_slow = is_comparable and size > SHRINK_RATIO * self._round_size
+            is_stalled = is_comparable and size > _PROGRESS_RATIO * smallest_size
+            slow_count = slow_count + 1 if is_slow else 0
+            stalled_count = stalled_count + 1 if is_stalled else 0
+            smallest_size = min(smallest_size, size)
+            if slow_count > 1 and self.throttle.ratio < max_throttle_ratio:
+                self.throttle.ratio, stalled_count, smallest_size = max_throttle_ratio, 0, size
+            is_final = stalled_count == _MAX_STALLED_ROUND_COUNT or not remaining_round_count
+            if is_final and remaining_s > MAX_FINAL_COPY_S:
+                self._report_progress(self.copied_size / MIB)
+                raise self._describe_divergence(size)
+            await self._copy_round(pages)
+            if remaining_s <= (MAX_FINAL_COPY_S if is_slow or is_final else TARGET_FINAL_COPY_S):
+                return
+
     async def _scan_for_round(self) -> PageSet:
         """The caller must copy the result, or abort the migration."""
 
@@ -158,15 +170,11 @@ class Precopy:
         # A volume read that began before the reset fills its pages without a page fault.
         await wait_for_volume_requests(self._guest)
         options, start_time, start_size = self._choose_options(), time.monotonic(), self.copied_size
-        reporter = asyncio.create_task(self._repeat_progress_reports())
-        try:
-            with self.throttle.apply():
-                await gather_or_cancel(
-                    stream.run(functools.partial(self._send_round, stream, pages, options))
-                    for stream in self._sent_sizes
-                )
-        finally:
-            reporter.cancel()
+        with self.throttle.apply():
+            await gather_or_cancel(
+                stream.run(functools.partial(self._send_round, stream, pages, options))
+                for stream in self._sent_sizes
+            )
         duration_s, sent_size = time.monotonic() - start_time, self.copied_size - start_size
         # The first round omits zero pages, which says nothing about the pages that are written.
         timed_size = pages.data_size if self._round_count else sent_size
@@ -174,6 +182,7 @@ class Precopy:
         if timed_size >= _MIN_TIMED_ROUND_BYTES or bytes_per_s > self.bytes_per_s:
             self.bytes_per_s = bytes_per_s
         self._round_count, self._round_size = self._round_count + 1, pages.data_size
+        self._cached_round_count += options.cache_size > 0
         _log.debug(
             "round %d of %s: written_mib=%.1f sent_mib=%.1f scan_ms=%.1f copy_ms=%.1f",
             *(self._round_count, self._guest.spec.guest_id, pages.data_size / MIB, sent_size / MIB),
@@ -202,10 +211,18 @@ class Precopy:
     def _add_sent_size(self, stream: Stream, size: int) -> None:
         self._sent_sizes[stream] += size
 
-    async def _repeat_progress_reports(self) -> None:
-        while True:
-            await asyncio.sleep(_PROGRESS_INTERVAL_S)
-            self._report_progress(self.copied_size / MIB)
+    @contextlib.contextmanager
+    def _keep_reporting_progress(self) -> Iterator[None]:
+        async def repeat_reports() -> None:
+            while True:
+                await asyncio.sleep(_PROGRESS_INTERVAL_S)
+                self._report_progress(self.copied_size / MIB)
+
+        reporter = asyncio.create_task(repeat_reports())
+        try:
+            yield
+        finally:
+            reporter.cancel()
 
     def _describe_divergence(self, remaining_size: int) -> MigrationError:
         pause_ms = self.predict_pause_s(remaining_size) * 1000

@@ -11,12 +11,13 @@ COPY_PROCESS_MIN_MEMORY_MIB = 64  # A smaller guest's pages take a thread of the
 MAX_TLS_PROCESS_COUNT = 2  # A hypervisor of release 4 gives a further stream only a thread.
 MAX_FRAME_PROCESS_COUNT = 8
 MAX_CACHE_MIB = 4096
-_PROCESS_MIB_PER_S = 600  # What one process carries of scattered pages.
+_PROCESS_MIB_PER_S = 600  # About half of what one process carries of contiguous pages.
+_BUSY_PROCESS_MIB_PER_S = 300  # The same of scattered pages.
 _DELTA_PROCESS_MIB_PER_S = 450  # What it encodes of them as deltas.
 _MIN_RESIDENT_MIB_PER_PROCESS = 64
 _MAX_CACHE_TO_MEMORY_RATIO = 0.5
 _MAX_DELTA_RATIO = 0.5
-_MIN_DELTA_LINK_RATIO = 0.25  # A guest that writes less of its link converges in a few rounds.
+_MIN_BUSY_LINK_RATIO = 0.25  # A guest that writes less of its link converges in a few rounds.
 
 
 class CopyPlan(NamedTuple):
@@ -37,7 +38,9 @@ def plan_copy(
     if memory_mib < COPY_PROCESS_MIN_MEMORY_MIB:
         return CopyPlan(0, 0)
     admitted_mib_per_s = admitted_mib_per_s or host_mib_per_s or MAX_COPY_MIB_PER_S
-    count = math.ceil(max(admitted_mib_per_s, host_mib_per_s) / _PROCESS_MIB_PER_S)
+    is_busy = activity.dirty_mib_per_s >= _MIN_BUSY_LINK_RATIO * admitted_mib_per_s
+    process_mib_per_s = _BUSY_PROCESS_MIB_PER_S if is_busy else _PROCESS_MIB_PER_S
+    count = math.ceil(max(admitted_mib_per_s, host_mib_per_s) / process_mib_per_s)
     cache_mib = _choose_cache_mib(memory_mib, activity, admitted_mib_per_s) if has_frames else 0
     if cache_mib:  # Rounds halve if the processes encode twice as fast as the guest writes.
         count = max(count, math.ceil(2 * activity.dirty_mib_per_s / _DELTA_PROCESS_MIB_PER_S))
@@ -63,7 +66,7 @@ def _choose_cache_mib(memory_mib: int, activity: Activity, link_mib_per_s: float
     if (
         memory_mib < COPY_PROCESS_MIN_MEMORY_MIB
         or activity.delta_ratio > _MAX_DELTA_RATIO
-        or activity.dirty_mib_per_s < _MIN_DELTA_LINK_RATIO * link_mib_per_s
+        or activity.dirty_mib_per_s < _MIN_BUSY_LINK_RATIO * link_mib_per_s
     ):
         return 0
     return min(MAX_CACHE_MIB, memory_mib * _MAX_CACHE_TO_MEMORY_RATIO, _read_available_mib() / 4)

@@ -29,7 +29,7 @@ from hitless_cloud.services.hypervisor.migration.memory.untracked import (
 
 SLICE_BYTES = 128 * MIB
 _MAX_SCAN_THREAD_COUNT = 8
-_MIN_SLICES_PER_THREAD = 16  # About 1 ms of scanning.
+_MIN_SLICES_PER_THREAD = 4  # From 0.3 ms of scanning, if few pages are written, to 10 ms.
 _WATCH_LINGER_S = 2.0  # Closing a host's last watch takes 0.1 s, which would delay the next one.
 _scan_executor = ThreadPoolExecutor(_MAX_SCAN_THREAD_COUNT, "migration-scan")  # Starts on demand.
 
@@ -49,7 +49,7 @@ class WriteTracker:
         self._memory = memory
         self._inode = status.st_ino
         self._address: int | None = None
-        self._resident_size = 0  # At the last reset.
+        self.resident_size = 0  # At the last reset.
         self._lock = threading.RLock()
         self._untracked: UntrackedWrites | None = None
 
@@ -85,14 +85,14 @@ class WriteTracker:
             parts = self._scan_tracked_slices(reset)
             data_size = sum(sum(part[1::2]) - sum(part[0::2]) for part in parts)
             if new_slices:
-                growth_size = max(0, resident_size - self._resident_size)
+                growth_size = max(0, resident_size - self.resident_size)
                 data_size += min(growth_size, len(new_slices) * SLICE_BYTES)
                 parts += map(self._get_slice_boundaries, new_slices)
                 parts.sort(key=lambda part: part[0])
             if reset:
                 self._track_slices(new_slices)
                 self.reset_time = (start_time + time.monotonic()) / 2
-                self._resident_size = resident_size
+                self.resident_size = resident_size
             if self._untracked is not None:
                 self.untracked_cause = self._untracked.find_cause(reset=reset)
                 if self.untracked_cause:
