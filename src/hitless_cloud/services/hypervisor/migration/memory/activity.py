@@ -122,12 +122,15 @@ class ActivityMeter:
         self._probe_times |= dict.fromkeys(written_offsets, time.monotonic())
 
     def _take_snapshots(self, pages: PageSet) -> None:
-        """Choose among `pages` by range, and for a few large ranges by size."""
-        starts, ends = pages.boundaries[0::2], pages.boundaries[1::2]
-        indexes = random.sample(range(len(starts)), min(len(starts), _SNAPSHOT_COUNT))
-        ranges = [range(starts[index], ends[index], PAGE_SIZE) for index in indexes]
-        chosen = random.choices(ranges, list(map(len, ranges)), k=_SNAPSHOT_COUNT)
-        offsets = [random.choice(addresses) - pages.base_address for addresses in chosen]
+        """Choose among `pages` by the probes, or by their ranges if those hit too few."""
+        offsets = list(filter(pages.has_offset, self._probe_times))
+        if len(offsets) < _MIN_PROBE_HIT_COUNT:
+            step = 2 * (len(pages.boundaries) // (2 * _PROBE_COUNT) + 1)
+            pairs = zip(pages.boundaries[0::step], pages.boundaries[1::step], strict=True)
+            ranges = [range(start, end, PAGE_SIZE) for start, end in pairs]
+            chosen = random.choices(ranges, list(map(len, ranges)), k=_SNAPSHOT_COUNT)
+            offsets = [random.choice(addresses) - pages.base_address for addresses in chosen]
+        offsets = random.sample(offsets, min(len(offsets), _SNAPSHOT_COUNT))
         self._snapshots = self._read_pages(offsets)
 
     def _compare_snapshots(self) -> None:
