@@ -16,3 +16,12 @@ def test_migration_ends_on_the_destination_with_each_report_sent_once(source_fin
     migration.phase = "completed"
     migration.apply_report("destination", MigrationReport("migration", "finished"))
     assert migration.finished
+
+
+def test_text_of_a_report_sets_no_note():
+    row = MigrationRow("move", "guest", "source", "destination", "copying")
+    detail = "failed; the destination was declared powered off"
+
+    row.apply_report("destination", MigrationReport("move", "aborted", detail=detail))
+
+    assert (row.phase, row.may_have_switched) == ("aborting", True)

@@ -19,6 +19,10 @@ ABORTED_CODE = "migration_aborted"  # The error for an `UnlistedCopy` whose migr
 REVISION_STEP = 1 << 32
 
 
+MigrationPhase = Literal["preparing", "copying", "switched", "completed", "aborting", "aborted"]
+AbortReason = Literal["", "not_converging", "not_migratable", "cancelled", "failed"]
+
+
 class Acknowledgement(Strict, frozen=True):
     pass
 
@@ -42,7 +46,7 @@ class MigrationSpec(Strict, frozen=True):
     """
 
     migration_id: str
-    phase: Literal["preparing", "copying", "switched", "completed", "aborting", "aborted"]
+    phase: MigrationPhase
     source: str
     destination: str
     destination_address: str  # HOST:PORT on the migration network.
@@ -78,7 +82,7 @@ class MigrationReport(Strict, frozen=True):
     migration_id: str
     status: Literal["listening", "copying", "switched", "aborted", "finished"]
     copied_mib: float = 0
-    reason: Literal["", "not_converging", "not_migratable", "cancelled", "failed"] = ""
+    reason: AbortReason = ""
     detail: str = ""
 
 

@@ -12,13 +12,13 @@ The transitions are pure; `migrations.py` stores their result and its effects on
 import dataclasses
 from typing import Literal
 
-from hitless_cloud.services.messages import MigrationReport
+from hitless_cloud.services.messages import AbortReason, MigrationPhase, MigrationReport
 
-Phase = Literal["reserved", "preparing", "copying", "switched", "completed", "aborting", "aborted"]
-AbortReason = Literal["", "not_converging", "not_migratable", "cancelled", "failed"]
+Phase = Literal["reserved"] | MigrationPhase  # Agents do not see a reservation.
 _FINAL_PHASES = ("completed", "aborted")
 _MAX_DETAIL_LENGTH = 1000
-# Notes in `detail`, which no report replaces during an abort. The table's columns are frozen.
+# Notes in `detail`, which no report replaces during an abort. The driver's interface freezes
+# the table's columns.
 _UNCONFIRMED_NOTE = "; the source cannot rule out a switch"
 _POWERED_OFF_NOTE = "; the destination was declared powered off"
 # The `route_revision` of a switched migration whose route still names the source. No network node
@@ -79,6 +79,8 @@ class MigrationRow:
             return
         is_source = host == self.source
         detail = report.detail[:_MAX_DETAIL_LENGTH].replace("\0", "")
+        for note in (_UNCONFIRMED_NOTE, _POWERED_OFF_NOTE):  # A host's text sets neither.
+            detail = detail.replace(note, note.replace(";", ","))
         if is_source:
             self.copied_mib = max(self.copied_mib, report.copied_mib)
         match report.status:
