@@ -64,5 +64,7 @@ driver had.
   operation or schema run counts now.
 - The first version restored the progress of any maintenance. The seeded model test found a host whose switch in place then counted as a
   finished drain, and which was installed with its guests. Progress now counts only for a reboot of an empty host.
+- Two more reboots were repeated until seeded restores counted them: that of a node which was down during the recovery, for which the leader now
+  waits, and each one of a rollback. A maintenance that has failed or has changed its target still starts again.
 - Registering the fleet at the first start would have ended the standbys of 0.2.1 during a replacement by hand. It waits until no agent has
   that version, or until the first operation.

@@ -1,6 +1,7 @@
 """The journal loses its entries in the middle of an upgrade."""
 
 import asyncio
+import random
 
 import msgspec
 import pytest
@@ -134,6 +135,35 @@ async def test_node_in_maintenance_reboots_once(point, delay_s, has_entries):
         await cloud.wait_for_state("ready_to_finalize")
         cloud.assert_settled("2")
         assert {cloud.world.nodes[name].boot_count for name in cloud.world.reboot_nodes} == {1}
+
+
+@pytest.mark.parametrize("seed", range(8))
+@on_virtual_loop
+async def test_restores_at_random_times_repeat_no_reboot(seed):
+    generator = random.Random(seed)
+    async with Cloud(fleet=FLEET, upgrade={"max_hosts_in_maintenance": 3}) as cloud:
+        await cloud.apply()
+        for _ in range(2):
+            await asyncio.sleep(generator.uniform(0.1, generator.choice((3, 25, 50))))
+            await restore_journal(cloud, generator.randint(0, len(cloud.world.journal)))
+            if generator.random() < 0.3:
+                await asyncio.sleep(generator.uniform(0, 0.03))
+                cloud.leaders.kill()
+                await asyncio.sleep(5)
+            await cloud.wait_for_state("paused", 120)
+            await cloud.resume()
+        await cloud.wait_for_state("ready_to_finalize")
+        nodes = [cloud.world.nodes[name] for name in cloud.world.reboot_nodes]
+        assert {node.boot_count for node in nodes} == {1}
+        await cloud.roll_back()
+        await asyncio.sleep(generator.uniform(0.1, 60))
+        await restore_journal(cloud, generator.randint(1, len(cloud.world.journal)))
+        await asyncio.sleep(120)
+        if cloud.get_status().state == "paused":
+            await cloud.resume()
+        await asyncio.sleep(600)
+        cloud.assert_settled("1")
+        assert {node.boot_count for node in nodes} == {2}
 
 
 @on_virtual_loop

@@ -88,8 +88,9 @@ def describe_reboot(reboot: RebootPending | None) -> RebootHeader | None:
 
 
 def _describe_maintenance(item: Maintenance, operation: Operation) -> MaintenanceHeader | None:
-    """Omit one that reverts or repairs something, which a recovery then starts again."""
-    is_plain = not (item.failure or item.harm or item.is_reversed or item.is_suspended)
+    """Omit one that has failed or has changed its target, which a recovery then starts again."""
+    is_reverting = item.is_reversed and not operation.is_rollback
+    is_plain = not (item.failure or item.harm or is_reverting or item.is_suspended)
     is_rebooting = item.start.strategy == "reboot" and item.has_actions
     if not (is_plain and is_rebooting and item.operation_id == operation.operation_id):
         return None

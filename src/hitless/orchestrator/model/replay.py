@@ -370,6 +370,7 @@ def _apply_to_maintenance(
         case records.MaintenanceRecovered(_, succeeded, pending):
             maintenance.succeeded, maintenance.has_actions = set(succeeded), True
             maintenance.pending, maintenance.pending_since = pending, entry.time
+            maintenance.is_reversed = bool(state.operation and state.operation.is_rollback)
         case records.MaintenanceResumed():
             maintenance.is_suspended = False
         case records.NodeFailed(_, blockers):
