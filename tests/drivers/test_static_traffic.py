@@ -78,6 +78,13 @@ async def test_node_with_a_dead_component_still_counts_as_the_last(fleet, elect_
         await driver.cordon("node-0", "operator")
 
 
+async def test_concurrent_cordons_leave_one_node_in_service(fleet, elect_leader):
+    driver = await elect_leader()
+    calls = (driver.cordon(name, "operator") for name in NAMES)
+    results = await asyncio.gather(*calls, return_exceptions=True)
+    assert sorted(isinstance(result, BlockedError) for result in results) == [False, True]
+
+
 async def test_release_without_a_drain_does_not_excuse_a_failed_one(fleet, elect_leader):
     await stage_release(fleet, fleet.add_bundle("2", omitted=["host.drain"]))
     (fleet.directory / "failing-host.drain").touch()

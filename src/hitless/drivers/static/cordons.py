@@ -15,6 +15,8 @@ from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model.cordons import MAINTENANCE_OWNERS
 from hitless.protocol.node_api import NodeStatus
 
+_PEER_BATCH_SIZE = 8
+
 
 class Cordons:
     def __init__(
@@ -29,17 +31,20 @@ class Cordons:
         self._fleet = fleet
         self._commands = commands
         self._locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
+        self._admission_lock = asyncio.Lock()
 
     async def cordon(self, node: str, owner: str) -> None:
         async with self._locks[node]:
             status = await self._fleet.get_status(node)
             releases = self._commands.list_releases(status, "cordon")
             is_needed = bool(releases and list_serving_components(status))
-            serving_peers = await self._list_serving_peers(status) if is_needed else set()
-            async with self._store.edit() as state:
-                if is_needed:
-                    _require_other_node(state, node, serving_peers)
-                state.set_cordons(node, _get_owners(state, node) | {owner})
+            # No other cordon may take the peer that this one relies on.
+            async with self._admission_lock:
+                serving_peers = await self._list_serving_peers(status) if is_needed else set()
+                async with self._store.edit() as state:
+                    if is_needed:
+                        _require_other_node(state, node, serving_peers)
+                    state.set_cordons(node, _get_owners(state, node) | {owner})
             release = await self._run_until_success(status, releases, "cordon")
             drains = self._commands.list_releases(status, "drain") if release else []
             # Any other staged release may be obsolete or rejected, and is only a substitute.
@@ -65,18 +70,21 @@ class Cordons:
         return ""
 
     async def _list_serving_peers(self, status: NodeStatus) -> set[str]:
-        """A peer may lack a component that is dead on this node too."""
-        peers, components = (
-            _list_peers(self._store.state, status.name),
-            list_serving_components(status),
-        )
-        statuses = await self._fleet.request_statuses([item.node.name for item in peers])
-        return {
-            name
-            for name, peer in statuses.items()
-            if list_serving_components(peer) >= components
-            or list_serving_components(peer) == peer.selected.keys()
-        }
+        """Return some that are not cordoned. A peer may lack a component that is dead here too."""
+        components = list_serving_components(status)
+        peers = _list_peers(self._store.state, status.name)
+        names = [item.node.name for item in peers if not item.cordons]
+        names.sort(key=self._fleet.reachable_nodes.__contains__, reverse=True)  # Hung ones last.
+        for start in range(0, len(names), _PEER_BATCH_SIZE):
+            statuses = await self._fleet.request_statuses(names[start : start + _PEER_BATCH_SIZE])
+            if serving := {
+                name
+                for name, peer in statuses.items()
+                if list_serving_components(peer) >= components
+                or list_serving_components(peer) == peer.selected.keys()
+            }:
+                return serving
+        return set()
 
     def is_interrupting_role(self) -> bool:
         """Whether a maintenance has cordoned the only node of a role."""
