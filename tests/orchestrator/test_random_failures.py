@@ -72,7 +72,7 @@ async def run_random_event(cloud, hooks, generator):
             await defer_host(cloud, host, deferred=True)
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", [*range(20), 1121])
 @on_virtual_loop
 async def test_host_is_uncordoned_only_after_its_check_and_hooks(monkeypatch, seed):
     generator, hooks, uncordon = random.Random(seed), BalancerHooks(), SimulatedDriver.uncordon
@@ -102,10 +102,12 @@ async def test_host_is_uncordoned_only_after_its_check_and_hooks(monkeypatch, se
             await cloud.roll_back()
         hooks.failing_hosts.clear()
         set_loss(cloud, 0)
-        for host in sorted({item.node for item in cloud.list_records(records.HostDeferred)}):
-            with contextlib.suppress(BlockedError, RefusedError):
-                await defer_host(cloud, host, deferred=False)
+        deferred_hosts = {item.node for item in cloud.list_records(records.HostDeferred)}
         for _ in range(40):
+            for host in sorted(deferred_hosts):  # The undo has no effect while its host reboots.
+                with contextlib.suppress(BlockedError, RefusedError):
+                    await defer_host(cloud, host, deferred=False)
+                    deferred_hosts.remove(host)
             await asyncio.sleep(30)
             if cloud.get_status().state in ("rolled_back", "ready_to_finalize"):
                 break
