@@ -1,4 +1,4 @@
-# After lost commits, a guest that had really exited blocked its host's drain (partly open)
+# After lost commits, a guest that had really exited blocked its host's drain
 
 **Found by** a model-run test of the core (core4/03), with another host down.
 
@@ -9,8 +9,8 @@ so the exit counts at once. An older conductor ignores the marker.
 
 **Cost.** After lost commits, two more requests to the hypervisor for each exited guest, whenever an agent compares it.
 
-**Open.** A guest that its host has lost in a power failure cannot be told from one that has moved to the silent host. It reads `running`, and blocks a
-drain, until that host reports or is removed. Draining without it would need the claim's SQL to read a table that older releases lack, and was not tried.
-`test_guest_that_its_host_has_lost_blocks_no_drain` is expected to fail.
+**Second fix.** A guest that its host has lost in a power failure cannot be told from one that has moved to the silent host, so it reads `running` until that host
+reports or is removed. Either way it is not on its recorded host. Since every supported release has `unverified_exits`, the claim's SQL and the gate now read it, and
+treat such a guest like an exited one. Cost: a lookup in that nearly always empty table for each statement that lists claims.
 
-**Tests.** `test_exit_that_a_hypervisor_has_seen_is_not_deferred` and `test_reports_are_repeated_after_the_database_has_lost_commits`.
+**Tests.** `test_guest_that_its_host_has_lost_blocks_no_drain`, `test_exit_that_a_hypervisor_has_seen_is_not_deferred` and `test_reports_are_repeated_after_the_database_has_lost_commits`.

@@ -655,14 +655,13 @@ async def test_exit_that_a_hypervisor_has_seen_is_not_deferred(cloud, host, monk
     assert (await cloud.get_placement(spec.guest_id))["status"] == "exited"
 
 
-@mark_known_issue("deferred-exit-blocks-drain")
 async def test_guest_that_its_host_has_lost_blocks_no_drain(cloud, host, monkeypatch):
     await report_absent_guest(cloud, host, monkeypatch)
 
     described = await cloud.run_operation(operations.get_host, "host-0")
 
-    with expect_known_issue():
-        assert not described.guests
+    assert (described.guests, described.claimed_mib) == ((), 0)
+    assert await cloud.database.fetch_value("SELECT state FROM guests") == "running"
 
 
 async def test_recovery_releases_a_restored_reservation(cloud, host, monkeypatch):

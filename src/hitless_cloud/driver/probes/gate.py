@@ -17,7 +17,7 @@ from hitless.protocol.node_api import NodeApi
 from hitless_cloud.driver.probes.packets import PacketProber, Probe
 from hitless_cloud.driver.probes.paths import LossAttribution, Passage, fetch_traces
 from hitless_cloud.services.network.names import GATE_PROBE_PORT
-from hitless_cloud.services.store.ledger import IS_PROBE
+from hitless_cloud.services.store.ledger import HAS_EXITED, IS_PROBE
 
 _SAMPLE_SIZE = 100  # Guests to probe for a node that runs none.
 _FIRST_TIMEOUT_S, _BASELINE_TIMEOUT_S, _CONFIRMATION_TIMEOUT_S = 0.05, 0.25, 1.0
@@ -31,11 +31,12 @@ SELECT id::text, host(floating_address), rules_revision FROM guests g
 WHERE state = 'running' AND NOT deleted AND NOT {IS_PROBE}"""
 # A host whose compute agent is unresponsive has not reported which of its guests have exited.
 _STOPPED_GUESTS_SQL = f"""
-SELECT id::text, host(floating_address), {_STOPPED_REVISION} FROM guests
-WHERE host = $1 AND (state = 'exited' OR NOT EXISTS (
+SELECT id::text, host(floating_address), {_STOPPED_REVISION} FROM guests g
+WHERE host = $1 AND ({HAS_EXITED} OR NOT EXISTS (
     SELECT FROM member_status WHERE node = $1 AND component = 'compute_agent' AND reachable))"""
 _GUEST_ROWS_SQL = f"""
-SELECT id::text, host(floating_address), host, tenant, state, {IS_PROBE} FROM guests g
+SELECT id::text, host(floating_address), host, tenant,
+    CASE WHEN {HAS_EXITED} THEN 'exited' ELSE state END, {IS_PROBE} FROM guests g
 WHERE id = ANY ($1::uuid[]) AND NOT deleted"""
 _OPERATOR_CORDON_OWNER = "operator"
 _IS_IN_MAINTENANCE_SQL = f"""

@@ -21,10 +21,12 @@ SCHEDULER_CHANNEL = "scheduler_work"
 # The pool of a probe guest of the driver. A suffix names the node whose scheduler must place it.
 PROBE_POOL_PREFIX = "probe:"
 IS_PROBE = f"starts_with(g.pool, '{PROBE_POOL_PREFIX}')"
+# After lost commits such a guest can still read `running`, since another host may have it.
+HAS_EXITED = "(g.state = 'exited' OR (g.id, g.host) IN (TABLE unverified_exits))"
 # An exited guest has no process and no memory, and never runs again. Its row stays with its host,
 # which cleans up once the tenant deletes it, but it claims nothing and no drain has to move it.
 # Nor does a probe guest: like an agent, it uses the memory that the host keeps for itself.
-HOLDS_CLAIM = f"((g.state <> 'exited' OR g.migration_id IS NOT NULL) AND NOT {IS_PROBE})"
+HOLDS_CLAIM = f"((NOT {HAS_EXITED} OR g.migration_id IS NOT NULL) AND NOT {IS_PROBE})"
 # The fields of Guest, from "guests g".
 GUEST_JSON = """json_build_object(
     'guest_id', g.id, 'memory_mib', g.memory_mib, 'pool', g.pool,

@@ -18,7 +18,8 @@ from hitless_cloud.services.store.unverified_volumes import (
 _DEFER_SQL = """
 INSERT INTO unverified_exits
 SELECT id, host FROM guests JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
-WHERE state = 'running' ON CONFLICT (id) DO UPDATE SET host = excluded.host"""
+WHERE state = 'running' ON CONFLICT (id) DO UPDATE SET host = excluded.host
+RETURNING host"""
 # The source of a lost migration never learns its end, and keeps reporting the guest as departed.
 # That counts as an exit only while another host reports the volume, and so can claim the guest.
 _DEFER_DEPARTURES_SQL = f"""
@@ -26,7 +27,8 @@ INSERT INTO unverified_exits
 SELECT id, host FROM guests g JOIN unnest($1::text[], $2::uuid[]) r (host, id) USING (host, id)
 WHERE state = 'running' AND migration_id IS NULL AND {build_unverified_sql("g.volume_id")}
   AND volume_id = ANY ({REPORTED_VOLUME_IDS_SQL})
-ON CONFLICT (id) DO UPDATE SET host = excluded.host"""
+ON CONFLICT (id) DO UPDATE SET host = excluded.host
+RETURNING host"""
 
 # Such a row would end its guest after a migration back to that host.
 _DISCARD_MOVED_SQL = """
@@ -52,12 +54,12 @@ RETURNING g.host, g.spare_host, g.migration_id"""
 
 async def defer_exits(change: LedgerChange, guests: Sequence[tuple[str, uuid.UUID]]) -> None:
     """Each of `guests` is the reporting host and the guest's ID."""
-    await change.connection.execute(_DEFER_SQL, *map(list, zip(*guests, strict=True)))
+    await _defer_guests(change, _DEFER_SQL, guests)
 
 
 async def defer_departures(change: LedgerChange, guests: Sequence[tuple[str, uuid.UUID]]) -> None:
     """Like `defer_exits`, for guests that have left their host without a listed migration."""
-    await change.connection.execute(_DEFER_DEPARTURES_SQL, *map(list, zip(*guests, strict=True)))
+    await _defer_guests(change, _DEFER_DEPARTURES_SQL, guests)
 
 
 async def discard_moved_exits(change: LedgerChange) -> None:
@@ -73,6 +75,13 @@ async def record_verified_exits(
 ) -> None:
     """Like `defer_exits`, for guests whose end the host has seen, and so no other one runs."""
     await _end_guests(change, _RECORD_VERIFIED_SQL, *map(list, zip(*guests, strict=True)))
+
+
+async def _defer_guests(
+    change: LedgerChange, sql: str, guests: Sequence[tuple[str, uuid.UUID]]
+) -> None:
+    rows = await change.connection.fetch(sql, *map(list, zip(*guests, strict=True)))
+    change.changed_hosts.update(row["host"] for row in rows)  # The guests' claims have ended.
 
 
 async def _end_guests(change: LedgerChange, sql: str, *arguments: object) -> None:
