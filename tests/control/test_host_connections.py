@@ -64,6 +64,7 @@ async def cloud(create_cloud, monkeypatch):
     """Members expire after 2.5 s, and try the relay again after 0.1 s."""
     monkeypatch.setattr(gateway, "MEMBER_TIMEOUT_RATIO", 2.5)
     monkeypatch.setattr(relay, "RETURN_INTERVAL_RANGE_S", (0.1, 0.1))
+    monkeypatch.setattr(heartbeat_pacing, "_LAG_DURATION_S", 0)  # The machine may be busy.
     created = await create_cloud(5)
     await created.stop_service(created.conductor)
     created.conductor = await start_conductor(created)

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import time
 import types
 
 import pytest
@@ -273,27 +274,29 @@ async def test_extension_outlasts_the_queue_by_the_retry_duration(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("peer_count", "queue_delay_s", "stall_s", "expected_s"),
-    [(1600, 0.1, 0, 1), (6000, 0, 0, 1.5), (16_000, 0, 0, 3), (1600, 0.3, 0, 3), (1600, 0, 0.4, 3)],
+    ("peer_count", "queue_delay_s", "expected_s"),
+    [(1600, 0.1, (1, 1)), (6000, 0, (1.5, 1.5)), (16_000, 0, (1.75, 3)), (1600, 0.3, (1.75, 3))],
 )
-async def test_heartbeat_interval_grows_with_the_load(
-    monkeypatch, peer_count, queue_delay_s, stall_s, expected_s
-):
-    now_s, sampled = 100, asyncio.Event()
-
-    def get_queue_delay_s():
-        sampled.set()
-        return queue_delay_s
-
-    listener = types.SimpleNamespace(peers=range(peer_count), get_queue_delay_s=get_queue_delay_s)
-    monkeypatch.setattr(heartbeat_pacing, "time", types.SimpleNamespace(monotonic=lambda: now_s))
+def test_heartbeat_interval_grows_with_the_load(peer_count, queue_delay_s, expected_s):
+    listener = types.SimpleNamespace(
+        peers=range(peer_count), get_queue_delay_s=lambda: queue_delay_s
+    )
     pacer = heartbeat_pacing.HeartbeatPacer(listener)
-    task = asyncio.create_task(pacer.follow_load())
+    intervals_s = [pacer.compute_interval_s(has_fixed_timeout=item) for item in (True, False)]
+    assert tuple(intervals_s) == expected_s
+
+
+async def test_lagging_conductor_delays_only_heartbeats_whose_timeout_follows():
+    listener = types.SimpleNamespace(peers=(), get_queue_delay_s=lambda: 0)
+    pacer = heartbeat_pacing.HeartbeatPacer(listener)
+    task = asyncio.create_task(pacer.follow_lag())
     await asyncio.sleep(0)
-    now_s += stall_s
-    await sampled.wait()
+
+    time.sleep(0.4)
+
+    await wait_until(lambda: pacer.compute_interval_s(has_fixed_timeout=False) == 3)
+    assert pacer.compute_interval_s(has_fixed_timeout=True) == 1
     task.cancel()
-    assert pacer.interval_s == expected_s
 
 
 async def test_busy_conductor_delays_only_the_heartbeats_of_hosts(cloud, monkeypatch):

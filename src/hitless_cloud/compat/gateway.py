@@ -28,7 +28,6 @@ from hitless_cloud.compat.registry import Registry, RegistryIsolatedError
 READ_ONLY_PREFIX = "Watch"
 # How long a request may wait for the database. Its member waits 2.5 s or 30 s for the reply.
 MEMBERSHIP_QUEUE_TIMEOUT_S, REQUEST_QUEUE_TIMEOUT_S = 1.5, 10.0
-MAX_SINGLE_INTERVAL_S = 1.75  # For a `Heartbeat`, whose sender times out after a fixed 2.5 s.
 _MAX_PENDING_HEARTBEAT_COUNT = 4  # Of one connection, whose sender abandons one at a timeout.
 _heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
 _host_heartbeat_decoder = msgspec.msgpack.Decoder(HostHeartbeat)
@@ -81,9 +80,7 @@ class MembershipGateway:
         self._waiting_peers.add(peer)
         # A network node infers its isolation from the age of the last reply.
         is_host = peer.identity.role == "host"
-        interval_s = (
-            min(host_interval_s, MAX_SINGLE_INTERVAL_S) if is_host else HEARTBEAT_INTERVAL_S
-        )
+        interval_s = host_interval_s if is_host else HEARTBEAT_INTERVAL_S
         self._registry.record_heartbeat(
             heartbeat, interval_s * MEMBER_TIMEOUT_RATIO if is_host else None
         )

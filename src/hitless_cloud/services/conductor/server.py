@@ -53,7 +53,7 @@ class AgentServer:
             listening_socket, handler, self._tls_context, self._inspect_frame
         )
         self._pacer = HeartbeatPacer(self.listener)
-        self._tasks.spawn(self._pacer.follow_load())
+        self._tasks.spawn(self._pacer.follow_lag())
         if session is None:
             self._tasks.spawn(extend_reachability(database, self.listener.get_queue_delay_s))
 
@@ -66,4 +66,5 @@ class AgentServer:
     def _inspect_frame(self, peer: Peer, frame: Frame) -> bool:
         if frame.method == "identify" and not self._gateway.is_identified(peer):
             self._connections.increment()
-        return self._gateway.accept_heartbeat(peer, frame, self._pacer.interval_s)
+        interval_s = self._pacer.compute_interval_s(has_fixed_timeout=frame.version == 0)
+        return self._gateway.accept_heartbeat(peer, frame, interval_s)
