@@ -66,5 +66,7 @@ driver had.
   finished drain, and which was installed with its guests. Progress now counts only for a reboot of an empty host.
 - Two more reboots were repeated until seeded restores counted them: that of a node which was down during the recovery, for which the leader now
   waits, and each one of a rollback. A maintenance that has failed or has changed its target still starts again.
+- Found by reading: a node's old disk could bring back a lost header that an earlier recovery had read, and with it an old cordon. And a fleet built
+  from another's backup kept that ID, so a moved node would have looked like lost entries. It now gets its own.
 - Registering the fleet at the first start would have ended the standbys of 0.2.1 during a replacement by hand. It waits until no agent has
   that version, or until the first operation.

@@ -159,6 +159,7 @@ async def server(fleet, postgres_server, monkeypatch):
     async with (server := Server(fleet, postgres_server)).stack:
         await server.open_database()
         await server.start()
+        await server.wait_for_recovery()
         await server.leader.stage("2", actor="test")
         yield server
 
@@ -356,6 +357,30 @@ async def test_old_disk_of_a_node_changes_no_cordon(fleet, server, is_restored):
     await (server.lose_database(backup) if is_restored else server.restart())
     await wait_until(lambda: not read_header(fleet, "node-0").node.cordons, timeout_s=60)
     assert (await server.get_cordons())["node-0"] == ()
+
+
+async def test_header_that_a_recovery_has_read_is_not_taken_again(fleet, server):
+    await server.manual.cordon_host("node-0", actor="test")
+    content = get_header_path(fleet, "node-0").read_bytes()
+    await wait_until(lambda: read_header(fleet, "node-1"))
+    await server.lose_database(None)
+    await server.wait_for_recovery()
+    await server.manual.uncordon_host("node-0", actor="test")
+    backup = await server.create_backup()
+    await server.stop()
+    get_header_path(fleet, "node-0").write_bytes(content)
+    await server.lose_database(backup)
+    await server.wait_for_recovery()
+    assert (await server.get_cordons())["node-0"] == ()
+
+
+async def test_fleet_that_is_built_from_the_backup_of_another_gets_its_own_id(fleet, server):
+    backup, fleet_id = await server.create_backup(), server.leader.state.recovery.fleet_id
+    await server.stop()
+    delete_headers(fleet)
+    await server.lose_database(backup)
+    header = await wait_until(lambda: read_header(fleet, "node-0"))
+    assert header.fleet.fleet_id not in ("", fleet_id)
 
 
 @pytest.mark.parametrize("late_node_count", [0, 1, 2])

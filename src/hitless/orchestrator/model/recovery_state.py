@@ -16,6 +16,8 @@ class RecoveryState:
     last_sequences: dict[int, int] = dataclasses.field(default_factory=dict)  # By epoch.
     is_outdated: bool = False  # From JournalOutdated to the next JournalRestored.
     recovered: records.FleetRecovered | None = None  # The latest.
+    # Those that it could not read, and that have completed no maintenance since.
+    unread_nodes: set[str] = dataclasses.field(default_factory=set)
     schema_runs: tuple[SchemaRun, ...] | None = None  # None before the first change.
     # By node whose install has started in this upgrade, in that order: the nodes just before it.
     previous_installs: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
@@ -24,8 +26,13 @@ class RecoveryState:
         """Whether `position` is that of an entry which this journal has lost."""
         return position.sequence > self.last_sequences.get(position.epoch, 0)
 
-    def is_unread(self, node: str) -> bool:
-        return self.recovered is not None and node in self.recovered.unread_nodes
+    def is_ahead(self, node: str, position: Position) -> bool:
+        """Whether a header of `node` at `position` knows more about that node than the journal.
+
+        An old disk can bring back a lost one that a recovery has already read.
+        """
+        is_read = self.recovered and position <= self.recovered.position
+        return self.lacks_position(position) and (node in self.unread_nodes or not is_read)
 
     def list_latest_installs(self) -> tuple[str, ...]:
         return tuple(itertools.islice(reversed(self.previous_installs), _NAMED_INSTALL_COUNT))
@@ -37,6 +44,8 @@ class RecoveryState:
                 node, "changing" | "new"
             ):
                 self.previous_installs.setdefault(node, self.list_latest_installs())
+            case records.MaintenanceEnded(node, "completed"):
+                self.unread_nodes.discard(node)
             case records.OperationFinished():
                 self.previous_installs.clear()
             case records.SchemaTableChanged(runs):
@@ -50,4 +59,4 @@ class RecoveryState:
                 self.previous_installs.clear()
             case records.FleetRecovered(fleet) as record:
                 self.fleet_id, self.schema_runs = fleet.fleet_id, fleet.schema_runs
-                self.recovered = record
+                self.recovered, self.unread_nodes = record, set(record.unread_nodes)

@@ -89,7 +89,7 @@ class Adoption:
         self._node_headers = own | {
             node: header.node
             for node, header in finding.headers.items()
-            if state.recovery.lacks_position(header.position)
+            if state.recovery.is_ahead(node, header.position)
         }
 
     async def adopt_idle_fleet(self, contracted: str) -> None:

@@ -43,7 +43,8 @@ def is_unrecovered(state: JournalState, node: str, header: Header) -> bool:
     if (recovered := recovery.recovered) is None:
         return True
     return header.position > recovered.position and not (
-        recovery.is_unread(node) and _list_effects(header.fleet) == _list_effects(recovered.fleet)
+        node in recovery.unread_nodes
+        and _list_effects(header.fleet) == _list_effects(recovered.fleet)
     )
 
 

@@ -64,7 +64,8 @@ class HeaderExchange:
 
     async def publish(self) -> None:
         """Return once the witnesses store the fleet's header. Raises BlockedError."""
-        if (fleet := self._get_fleet_header()) == self._published:
+        self._require_current_journal()
+        if self._get_fleet_header() == self._published:
             return
         await self._compare_witnesses()
         async with self._publication_lock:
@@ -132,11 +133,14 @@ class HeaderExchange:
                     header = None
                 if header and is_unrecovered(self._state, node, header):
                     await self._recorder.record(records.JournalOutdated(node))
-                elif header and recovery.is_unread(node):
+                elif header and node in recovery.unread_nodes:
                     await recover_late_node(self._recorder, self._driver, node, header)
                 self._stored[node] = (header.fleet, header.node) if header else None
-            if recovery.is_outdated:
-                raise StaleEpochError("a node's header has entries that the journal has lost")
+        self._require_current_journal()
+
+    def _require_current_journal(self) -> None:
+        if self._state.recovery.is_outdated:
+            raise StaleEpochError("a node's header has entries that the journal has lost")
 
     async def _compare_witnesses(self) -> None:
         """An outdated journal must not leave its position on any node, since it is the later."""

@@ -20,7 +20,7 @@ def list_installed_nodes(
             names.update(header.node.previous_installs or ())
     for node, installed in state.installed_releases.items():
         own = finding.headers.get(node)
-        is_superseded = own and state.recovery.lacks_position(own.position)
+        is_superseded = own and state.recovery.is_ahead(node, own.position)
         if state.discarded_operation and not is_superseded and set(installed) & set(releases):
             names.add(node)
     return names

@@ -88,7 +88,11 @@ class Recovery:
                     subject = operations.describe_operation(operation)
                 await self._adopt_finding(finding)
                 is_delayed = self._state.max_format_version or (is_optional and self._has_old_agent)
-                if not (self._state.recovery.fleet_id or is_delayed):
+                # Nodes without the backup's ID are another fleet, such as a copy for staging.
+                has_id = self._state.recovery.fleet_id and (
+                    finding.headers or not finding.has_quorum
+                )
+                if not (has_id or is_delayed):
                     self._recorder.submit(records.FleetRegistered(uuid.uuid4().hex))
                 await self._recorder.commit()
                 self._blocker = None
@@ -160,7 +164,7 @@ class Recovery:
         owners = {}
         for node in finding.headers.keys() - self._restored_nodes:
             header = finding.headers[node]
-            if header.is_converted or self._state.recovery.lacks_position(header.position):
+            if header.is_converted or self._state.recovery.is_ahead(node, header.position):
                 owners[node] = header.node.cordons | self._exchange.list_added_cordons(node)
         if owners:
             await self._driver.restore_cordons(owners)
