@@ -52,7 +52,7 @@ def create_distributed_history(*records):
         ([ControlRecord(OTHER_HOST, OTHER_HOST, 0, stalls=[PAUSE])], "timing"),
         ([ControlRecord(0, CONTROL, stalls=[PAUSE])], "timing"),
         ([ControlRecord(HOST, NETWORK, stalls=[(15.0, 15.29), (15.56, 16)])], "timing"),
-        ([ControlRecord(HOST, NETWORK, stalls=[(15.3, 15.4)])], "timing"),
+        ([ControlRecord(HOST, NETWORK, stalls=[(15.3, 15.47)])], "timing"),
         ([ControlRecord(HOST, NETWORK, losses=[(15.3, 15.33)])], "timing"),
         (
             [
@@ -73,8 +73,8 @@ def test_pause_is_shared_only_with_a_long_stall_on_its_path(records, kind):
 
 
 def test_pause_that_exceeds_its_limit_without_the_stall_is_not_shared():
-    history = create_distributed_history(ControlRecord(HOST, NETWORK, stalls=[(15.1, 15.55)]))
-    pause_guest(history, 15.1, 0.7)
+    history = create_distributed_history(ControlRecord(HOST, NETWORK, stalls=[(15.02, 15.7)]))
+    pause_guest(history, 15.02, 0.89)
     assert build_report(history).unshared_violation_count == 1
 
 

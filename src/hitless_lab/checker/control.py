@@ -10,7 +10,9 @@ from hitless_lab.checker.limits import MAX_HANDOFF_PAUSE_S, PING_TIMEOUT_S
 from hitless_lab.checker.timeline import Interval, Timeline, get_lifetime, merge_intervals
 from hitless_lab.report import ControlFigures
 
-MIN_SHARED_RATIO = 0.5  # Of a delay. A short stall beside a long pause does not explain it.
+# Of a delay. A short stall beside a long pause does not explain it, but the control can notice a
+# stall one interval late (journal/design/control-probe.md).
+MIN_SHARED_RATIO = 0.75
 _LOSS_MARGIN_S = PING_TIMEOUT_S / 2
 _TRIAL_COUNT, _TRIAL_PAUSE_S = 1000, 0.25
 
