@@ -102,6 +102,7 @@ class Fleet(Strict, frozen=True):
     network_node_count: Annotated[int, Meta(ge=1, le=64)]
     host_count: Annotated[int, Meta(ge=1, le=MAX_HOST_COUNT)]
     host_classes: tuple[HostClass, ...]
+    storage_node_count: Annotated[int, Meta(ge=1, le=64)] = 1  # Each volume needs a thread.
     racks: tuple[RackClass, ...] = ()  # Default: one rack.
     host_fill_ratio_range: tuple[Ratio, Ratio] | None = None  # Default: the same fill everywhere.
     reboot_required_ranges: tuple[tuple[Count, Count], ...] = ()

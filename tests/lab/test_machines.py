@@ -138,7 +138,7 @@ def test_first_machine_injects_host_faults_on_the_others(tmp_path, machine_prefi
 @pytest.mark.lab
 def test_control_does_not_share_a_stall_of_250_ms_in_a_handoff(tmp_path, machine_prefixes):
     """Machine 1 probes the guests, and machine 2 has the cloud."""
-    fleet = {"control_node_count": 1, "network_node_count": 1}
+    fleet = {"control_node_count": 1, "network_node_count": 1, "storage_node_count": 2}
     scenario = write_scenario(tmp_path, "smoke", warmup_s=1, fleet=fleet)
     directories = [tmp_path / f"machine-{index}" for index in range(3)]
     report_path = tmp_path / "report.json"
@@ -181,6 +181,7 @@ def test_control_does_not_share_a_stall_of_250_ms_in_a_handoff(tmp_path, machine
     assert report.result == "fail", report
     kinds = [v.kind for v in report.violations if v.promise == "G4" and guest.guest_id in v.detail]
     assert kinds == ["timing"], report
-    assert report.control.sent_count > 0
+    assert "data" not in report.violation_counts
+    assert report.probe_counts["read_storage_requests"] and report.control.sent_count
     assert [item.role for item in report.machines][:2] == ["client", "probes"]
     assert "90% DONE" in run_lab_command("time-table", report_path).stdout

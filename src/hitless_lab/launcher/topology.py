@@ -47,7 +47,7 @@ def plan_nodes(
     fleet = scenario.fleet
     server_counts: dict[Role, int] = {
         "control": fleet.control_node_count,
-        "storage": 1,
+        "storage": fleet.storage_node_count,
         "network": fleet.network_node_count,
     }
     available = list(range(1 + probe_machine_count, machine_count)) or [0]
@@ -97,7 +97,8 @@ def get_health_address(node: LabNode, network: Network) -> str:
 
 
 def list_nbd_ports(scenario: Scenario) -> range:
-    count = max(2, math.ceil(scenario.guests.guest_count / _GUESTS_PER_NBD_SERVER))
+    guests_per_node = scenario.guests.guest_count / scenario.fleet.storage_node_count
+    count = max(2, math.ceil(guests_per_node / _GUESTS_PER_NBD_SERVER))
     return range(FIRST_NBD_PORT, FIRST_NBD_PORT + count)
 
 

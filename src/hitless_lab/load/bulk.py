@@ -10,7 +10,6 @@ import errno
 import random
 import socket
 import time
-import uuid
 from collections.abc import Iterator
 
 from hitless_lab.checker.history import (
@@ -26,6 +25,7 @@ from hitless_lab.checker.limits import MAX_CONNECTION_STALL_S, PING_TIMEOUT_S
 from hitless_lab.description import LabDescription, LabGuest
 from hitless_lab.guest import protocol
 from hitless_lab.guest.protocol import BULK_PORT, EXTENT_SIZE, FlowCounts, Operation
+from hitless_lab.probes.remote import find_volume_path
 from hitless_lab.probes.sockets import GuestConnection, create_socket, get_drop_count
 from hitless_lab.probes.worker import ObserverTasks
 from hitless_lab.scenario_traffic import Traffic
@@ -217,8 +217,9 @@ class DiskLoad(BulkLoad):
         description = self.description
         if description.machines or description.scenario.guests.runtime != "process":
             return
-        directory = description.get_nodes("storage")[0].volume_directory
-        with open(directory / str(uuid.UUID(self.guest.volume_id)), "rb") as volume:
+        if (path := find_volume_path(description, self.guest.volume_id)) is None:
+            raise FileNotFoundError(f"no storage node has the volume {self.guest.volume_id}")
+        with open(path, "rb") as volume:
             volume.seek(index * EXTENT_SIZE)
             content = volume.read(EXTENT_SIZE)
         sequence = protocol.get_block_sequence(content)

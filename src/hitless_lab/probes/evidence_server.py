@@ -94,7 +94,7 @@ class _EvidenceServer:
             case "wait_for_guest_changes":
                 return await watcher.call(ProcessWatcher.wait_for_guest_changes)
             case "read_volume":
-                return remote.read_volume_prefix(description.get_nodes("storage")[0], argument)
+                return remote.read_volume_prefix(description, argument)
             case "start_shard":
                 name = f"guests-{int(argument)}"
                 shard = await self.observers.start_worker(ProbeShard, description, name, self._tls)

@@ -48,10 +48,17 @@ def issue_observer_certificate(description: LabDescription) -> TlsConfig:
     return write_credential(node.config_directory, "observer", credential, authority.certificate)
 
 
-def read_volume_prefix(storage: LabNode, volume_id: str) -> bytes:
-    """Read the volume's file directly, past the NBD server and the hypervisor."""
-    path = storage.volume_directory / str(uuid.UUID(volume_id))
-    return read_guest_blocks(path, VOLUME_PREFIX_SIZE)
+def find_volume_path(description: LabDescription, volume_id: str) -> Path | None:
+    """Return None unless a storage node of this machine has the volume."""
+    name = str(uuid.UUID(volume_id))
+    paths = (node.volume_directory / name for node in description.get_local_nodes("storage"))
+    return next(filter(Path.exists, paths), None)
+
+
+def read_volume_prefix(description: LabDescription, volume_id: str) -> bytes | None:
+    """Read the volume's file on this machine directly, past the NBD server and the hypervisor."""
+    path = find_volume_path(description, volume_id)
+    return read_guest_blocks(path, VOLUME_PREFIX_SIZE) if path else None
 
 
 class RemoteMachine:
@@ -84,8 +91,9 @@ class RemoteMachine:
         reply = await self._call("wait_for_guest_changes")
         return msgspec.msgpack.decode(reply, type=dict[str, list[str]])
 
-    async def read_volume(self, volume_id: str) -> bytes:
-        return msgspec.msgpack.decode(await self._call("read_volume", volume_id), type=bytes)
+    async def read_volume(self, volume_id: str) -> bytes | None:
+        reply = await self._call("read_volume", volume_id)
+        return msgspec.msgpack.decode(reply, type=bytes | None)
 
     async def start_shard(self, index: int) -> None:
         await self._call("start_shard", str(index), UNREACHABLE_TIMEOUT_S)

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import errno
 import random
 import socket
 import struct
@@ -58,11 +59,10 @@ class ProbeShard:
         self._directory, self._name = description.directory, name
         self._machine = description.machine
         self._probes = description.scenario.probes
-        self._storage = storage = description.get_nodes("storage")[0]
-        self._storage_machine = None
-        if storage.machine != description.machine:
-            client_node = description.get_nodes("client")[storage.machine]
-            self._storage_machine = RemoteMachine(client_node, tls)
+        self._description = description
+        machines = {node.machine for node in description.get_nodes("storage")} - {self._machine}
+        clients = description.get_nodes("client")
+        self._storage_machines = [RemoteMachine(clients[machine], tls) for machine in machines]
         self._history = History()
         self._tasks = ObserverTasks(self._history)
         self._socket = create_socket(socket.SOCK_DGRAM)
@@ -245,9 +245,13 @@ class ProbeShard:
             )
 
     async def _read_volume(self, volume_id: str) -> bytes:
-        if self._storage_machine:
-            return await self._storage_machine.read_volume(volume_id)
-        return await asyncio.to_thread(read_volume_prefix, self._storage, volume_id)
+        content = await asyncio.to_thread(read_volume_prefix, self._description, volume_id)
+        for machine in self._storage_machines:
+            if content is None:
+                content = await machine.read_volume(volume_id)
+        if content is None:
+            raise FileNotFoundError(errno.ENOENT, f"no storage node has the volume {volume_id}")
+        return content
 
     async def _wait_until(self, condition: Callable[[], bool], timeout_s: float) -> None:
         deadline = time.monotonic() + timeout_s
