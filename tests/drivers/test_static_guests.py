@@ -163,6 +163,15 @@ async def test_aborted_migration_has_the_observed_reason(fleet, elect_leader):
     assert (migration.reason, migration.detail) == ("not_converging", "30 rounds")
 
 
+async def test_migration_that_copies_without_an_end_is_cancelled(fleet, elect_leader):
+    hypervisor = Hypervisor(fleet)
+    with hypervisor.edit() as state:
+        state["observation"] = {"copied_mib": 257}
+    move, driver = await hypervisor.create_move(memory_mib=64), await elect_leader()
+    await start_move(driver, move)
+    assert (await wait_for_outcome(driver, move)).reason == "not_converging"
+
+
 async def test_next_leader_repeats_a_failed_cancellation(fleet, elect_leader):
     hypervisor = Hypervisor(fleet)
     move, driver = await hypervisor.create_move(), await elect_leader()

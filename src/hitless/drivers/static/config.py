@@ -44,6 +44,8 @@ class GuestCommands(Strict, frozen=True):
     cancel: Command
     timeout_s: Seconds = 20
     max_age_s: Seconds = 30  # Of a listing that only plans depend on.
+    # A migration is cancelled once it has copied this multiple of its guest's memory.
+    max_copy_ratio: Annotated[float, Meta(gt=1, le=1000)] = 4
 
 
 class Inventory(Strict, frozen=True):

@@ -163,8 +163,9 @@ class Migrations:
         key, observed_s = move.migration_id, time.monotonic()
         observation = await self._runner.query(commands, "observe", request, Observation)
         self._copied_mib[key] = max(observation.copied_mib, self._copied_mib.get(key, 0))
+        is_diverging = self._copied_mib[key] > commands.max_copy_ratio * record.guest.memory_mib
         if observation.running:
-            if record.is_cancelled:
+            if record.is_cancelled or is_diverging:
                 await self._runner.run(commands, "cancel", request)
             return None
         is_on_source = (await self._hosts.load_listing(move.source)).has_guest(move.guest_id)
@@ -183,6 +184,11 @@ class Migrations:
             return None  # The previous leader's command may have yet to start it.
         if record.is_cancelled or not (record.is_start_over and is_on_source):
             return {"state": "aborted", "reason": "cancelled"}
+        if is_diverging:
+            detail = (
+                f"it has copied over max_copy_ratio={commands.max_copy_ratio:g} times its memory"
+            )
+            return {"state": "aborted", "reason": "not_converging", "detail": detail}
         detail = record.migration.detail or observation.detail[:_MAX_DETAIL_LENGTH]
         detail = detail or f"it has ended with the guest on {move.source}"
         return {"state": "aborted", "reason": observation.reason, "detail": detail}
