@@ -3,7 +3,7 @@ CPU_COUNT := $(shell nproc)
 PYTEST = $(BIN)/pytest -q --durations=10
 RUN_LABS = $(PYTEST) --dist loadgroup --no-loadscope-reorder --pin-workers
 
-.PHONY: chaos benchmark setup lock demo lint test test-units test-labs test-timed test-upgrade test-known-issues test-openstack openstack-lab
+.PHONY: chaos benchmark setup lock demo lint test test-units test-labs test-timed test-upgrade test-qemu test-known-issues test-openstack openstack-lab
 
 setup:
 	@scripts/setup.sh
@@ -24,6 +24,7 @@ benchmark: setup
 	$(BIN)/python -m benchmarks.packet_path
 	$(BIN)/python -m benchmarks.migration_traffic
 	$(BIN)/python -m benchmarks.migration_throughput
+	scripts/setup-qemu.sh && $(BIN)/python -m benchmarks.qemu_migration
 	$(BIN)/python -m benchmarks.reconnection
 	$(BIN)/python -m benchmarks.drain_scale
 	$(BIN)/python -m benchmarks.upgrade scenarios/handoff.toml --no-rollback --fast-interval-ms 1
@@ -70,6 +71,12 @@ test-timed:
 # From hitless 0.2.1, which it takes from Git history. `make test` includes these tests.
 test-upgrade: setup
 	$(BIN)/pytest -q tests/upgrade
+
+# Emulated virtual machines. Each needs two idle cores, which `make test` does not leave.
+test-qemu: setup
+	@scripts/setup-qemu.sh
+	$(PYTEST) -m "qemu and not lab" -n $$(( ($(CPU_COUNT) + 3) / 4 ))
+	$(PYTEST) -m "qemu and lab"
 
 # The README's known issues, each as an expected failure. Some need 32 idle cores.
 test-known-issues: setup

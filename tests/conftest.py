@@ -38,6 +38,8 @@ LONG_TESTS = (
 def pytest_itemcollected(item):
     if item.nodeid.startswith(TIMED_TESTS):
         item.add_marker(pytest.mark.timed)
+    if item.get_closest_marker("qemu") and "qemu" not in item.config.getoption("markexpr"):
+        item.add_marker(pytest.mark.skip(reason="run `make test-qemu`"))
 
 
 def pytest_collection_modifyitems(items):

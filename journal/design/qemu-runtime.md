@@ -290,3 +290,43 @@ A review showed on bare QEMU that with the `filter-buffer` it reads every frame,
 More than 8,192 unreceived frames then made the switchover deliver none. It now delivers the logged ones. Frames that QEMU
 dropped still count as unreceived, so such a guest can get duplicates. If 0.1.0 recovers from a crash during a copy, the filter stays until
 that QEMU is replaced. Both are by reading.
+
+## Guests of real sizes
+
+**Problem.** A 2 GiB guest stalled for up to 3.6 s at the start of its migration, while the journal reported 31 ms, and it copied at 0.2 to 0.4 GiB/s.
+The figures below are from 8 CPUs of a shared machine at a load of 25 to 60, unless they say otherwise.
+
+**The stall is the workaround's.** With 8 KiB less RAM, QEMU resets the emulated TLB once for each dirty page, and at the start every page is dirty.
+I had hoped that QEMU 10.0 was quicker on that path. It is not:
+
+| Reduced RAM, QEMU 10.0 | Reported pause in two migrations | Longest round trip |
+|---|---|---|
+| 256 MiB | 818, 261 ms | 858, 299 ms |
+| 512 MiB | 1,990, 407 ms | 2,060, 430 ms |
+| 1 GiB | 2,685, 1,202 ms | 2,730, 1,251 ms |
+| 2 GiB | One lost 3,466 pings, and one aborted in its last sync | |
+
+So the setup takes QEMU 10.0 from Debian's backports, which has the fix of 9.0, and a guest there gets all of its RAM. `qemu-large-guests.toml` then
+passed with a pause of 77 ms. QEMU is unpacked beside the system's, whose 7.2 the OpenStack tests need.
+
+A guest's size cannot change, so the reduced ones remain. Above 128 MiB they are refused: the promise is that no guest notices, and an operator
+can postpone a reboot. Both sizes now exist, and a destination launches QEMU before it hears from the source. It replaces that process if it
+guessed wrong. Release 5 names the size in `MachineSetup`; below that cap the destination reads it from the first bytes of QEMU's stream.
+
+**The report** takes the slowest answer to a `query-status` every 10 ms, which waits for the same lock as the guest's devices. The table shows it within 70 ms
+of the pings. It also found a change in QEMU 10: it drains the disk before the STOP event, so a storage outage no longer started the pause's timeout.
+A query that waits for 350 ms while the volume has requests now aborts. A stall of the virtual CPU alone would still be invisible.
+
+**Multifd** connects only to an address, and QEMU has no network. Its channels end on the loopback of its namespace, and the copy processes of
+[the page path](page-path.md) seal them with AES-GCM.
+
+| Option | Why not |
+|---|---|
+| QEMU's own TLS, with the hypervisor splicing | It took 1.5 to 3.9 CPU seconds for a GiB at each end in the baseline, and needs a key file in the sandbox. Not built. |
+| A listening socket of the host's namespace for QEMU | A compromised QEMU could connect from it. |
+| Unix sockets | An abstract name needs QEMU 8.2, and a path needs a directory of the host in the sandbox. |
+
+The loopback's buffers are limited to 1 MiB, since QEMU counts them as sent when it decides to stop the guest.
+
+**The dirty rate** comes from checksums of 1,024 to 4,096 pages of the memfd. A guest that rewrites pages with the same bytes is underestimated, and then
+fails after QEMU's 30 passes instead of being refused. A pool's throttle becomes QEMU's auto-converge; the tests show only that such a guest migrates.

@@ -31,3 +31,26 @@ arrived after 25.6 s and 256 arrived twice. Now that takes 11.3 s, of which the 
 - Each reconnection also queued an nftables transaction in the default thread pool, which the sync of an abort shared. It is now queued once.
 
 Rejected: leaving only if the other address answers. With both links slow, each looks better while the other carries the batches.
+
+## An abort waited for threads
+
+Cancelling a call on a stream's thread waits for that thread, since it may have a socket in repair mode. Two calls that change nothing ran
+there with the guest paused: the listing of its connections, which had no deadline at all, and the export of its flows from nftables. Closing an
+nftables socket can wait for that table's lock and for an RCU grace period, which a starved machine delays. The sync of an abort waited in
+the default thread pool's queue. With each of the three stalled, the old code kept the guest paused for as long as the test waited (30 s), and
+would then have reported an abort. That fits the five aborted migrations, but **it is a guess that one of them was the cause.**
+
+They now run in `detached.py`, whose cancellation returns at once, and the pause's deadline starts at the hold. `ExportSize` and `UdpFlows` share
+one round trip.
+
+Two waits still have no bound. Reading the sockets must end before the guest resumes; it checks the deadline after each one. And an abort after the
+checkpoint needs [the disk or the conductor](../bugs/abort-waits-without-a-cause.md). Without that sync, the decision would need one instead, in every pause.
+
+## A slow volume server aborted 48 migrations
+
+The destination required an NBD greeting within 10 s before it attached. That check is for a host that cannot reach the server, and the TCP handshake
+already shows that. A server that greets late is no faster for the source, so the destination now waits 1 s for a wrong greeting, and then goes on.
+
+The source had the same flaw. It gave a guest 0.7 s to park, and each retry began just after the guest's next request, so a guest whose writes took
+1.2 s could not migrate at all. It now waits while the server answers, and lets the held connection requests pass after 0.7 s. The cost: it keeps
+the host's switchover lock meanwhile, so the other switchovers wait too, with their guests running.

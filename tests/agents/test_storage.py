@@ -1,6 +1,7 @@
 import fcntl
 import os
 import shutil
+import socket
 
 import msgspec
 import pytest
@@ -95,6 +96,22 @@ async def test_export_that_a_running_guest_holds_can_be_attached(files, nbd_addr
             await call_agent(agent, AttachVolume(attachment, in_use=True))
             assert (await call_agent(agent, ListAttachments())).attachments == (attachment,)
             await call_agent(agent, DetachVolume("guest", "a"))
+    await agent.stop()
+
+
+async def test_destination_attaches_to_a_slow_server_but_not_to_an_absent_one(files):
+    agent = await start_storage_agent(files, 1)
+
+    def build_standby_request(address, name):
+        attachment = msgspec.structs.replace(build_attachment(address, name), mode="standby")
+        return AttachVolume(attachment, in_use=True)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:  # It never greets.
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        await call_agent(agent, build_standby_request(address, "a"))
+    with pytest.raises(RemoteError, match=f"export b at {address}"):
+        await call_agent(agent, build_standby_request(address, "b"))
+    assert await list_volume_ids(agent) == ["a"]
     await agent.stop()
 
 

@@ -31,9 +31,11 @@ from hitless_cloud.services.hypervisor.migration.memory import deltas, frames
 from hitless_cloud.services.hypervisor.migration.protocol import record as migration_record
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
     STREAM_MESSAGES,
+    Checkpoint,
     ExportSize,
     FallbackAddress,
     FramesHello,
+    MachineSetup,
     UdpFlows,
 )
 from hitless_cloud.services.network import layout
@@ -68,7 +70,7 @@ PRODUCT_TYPES = {
     "hitless-migration-udp-flows/1": UdpFlows,
     "hitless-migration-fallback/1": FallbackAddress,
     "hitless-migration-export-size/1": ExportSize,
-    "5 migration stream": FramesHello,
+    "5 migration stream": tuple[FramesHello, MachineSetup, Checkpoint],
     "command record 1": CommandRecord,
     "header 1": Header,
     "static guests 1": GuestState,

@@ -25,7 +25,7 @@ from tests.migration.clients import Load, connect
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+pytestmark = pytest.mark.qemu
 SEED = 7
 
 
@@ -207,6 +207,7 @@ async def test_machine_that_cannot_continue_is_reported_as_exited(qemu_config):
 
 async def test_emulated_machine_is_recognized_although_its_command_mentions_kvm(qemu_config):
     async with run_cluster(None, config=extend_command(qemu_config, "-cpu", "kvm64")) as cluster:
+        assert (await cluster.hosts[0].switch_release(2)).state == "succeeded"  # Before contract.
         await cluster.start_guest(image.MIN_MEMORY_MIB)
         (pid,) = cluster.hosts[0].list_guest_processes()
         arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")

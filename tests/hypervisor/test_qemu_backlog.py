@@ -6,13 +6,13 @@ import socket
 
 import pytest
 
-from hitless_lab.guest import image, protocol
+from hitless_lab.guest import protocol
 from hitless_lab.guest.protocol import Operation
 from tests.hypervisor.test_qemu import cluster, qemu_config, spec  # noqa: F401
 from tests.migration.clients import connect
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+pytestmark = pytest.mark.qemu
 SO_RCVBUFFORCE = 33
 REQUEST_COUNT = 1600  # Over the guest's receive queue, and within the buffers of two sockets.
 # Cancels the first replacement after the stop, which follows a burst of frames.

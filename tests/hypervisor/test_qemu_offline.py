@@ -7,7 +7,7 @@ from tests.hypervisor.test_qemu import extend_command, list_qemu_releases, qemu_
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+pytestmark = pytest.mark.qemu
 GUEST_COUNT = 2
 # With one slot, which no attempt may keep while it waits for its guest.
 REFUSE_WAIT_IN_SLOT = """

@@ -13,7 +13,7 @@ from tests.migration.cluster import run_cluster
 from tests.migration.test_decision_faults import ABORT_AFTER_CHECKPOINT, STOP_AT_DECISION
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+pytestmark = pytest.mark.qemu
 PATCHES = {
     "stop": STOP_AT_DECISION.format(is_decided=False),
     "fail": ABORT_AFTER_CHECKPOINT.format(action="fail"),

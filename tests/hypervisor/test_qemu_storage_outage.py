@@ -15,7 +15,7 @@ from tests.migration.clients import connect
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+pytestmark = pytest.mark.qemu
 ATTEMPT_COUNT = 4  # QEMU's defect is a race, which about every second attempt hits.
 # "cont" reactivates the disks. After a long outage, it is this late.
 DELAY_CONTINUATION = """

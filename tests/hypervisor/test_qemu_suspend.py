@@ -16,7 +16,7 @@ from tests.migration.clients import connect
 from tests.migration.cluster import run_cluster
 from tests.support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+pytestmark = pytest.mark.qemu
 SUSPEND_PORT = 7999
 SUSPEND_LOOP = f"while nc -l -p {SUSPEND_PORT} -e true; do echo mem >/sys/power/state; done &\n"
 # QEMU's defect is a race, so this hypervisor refuses to provoke it.

@@ -10,7 +10,6 @@ import pytest
 
 from hitless_lab.checker.history import load_history
 from hitless_lab.checker.limits import MAX_WRITE_OUTAGE_S
-from hitless_lab.guest import image
 from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.lab import LAB_COMMAND, SCENARIO_DIRECTORY, run_scenario_file, write_scenario
 
@@ -79,7 +78,7 @@ def test_guests_keep_their_limits_on_8_cpus(tmp_path, name):
     check_violations(report, PACKET_VIOLATIONS, LIMIT_VIOLATIONS)
 
 
-@pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+@pytest.mark.qemu
 @mark_known_issue("qemu-pauses", strict=False)
 def test_qemu_guests_keep_their_pause_limits_on_8_cpus(tmp_path):
     report = run_on_cpus(SCENARIO_DIRECTORY / "qemu.toml", tmp_path, cpu_count=8)

@@ -72,11 +72,14 @@ async def test_process_guest_moves_between_both_builds(cluster):  # noqa: F811
         await move_between_builds(cluster, spec, lambda host: host.wait_until_settled())
 
 
-@pytest.mark.skipif(not image.is_installed(), reason="run scripts/setup-qemu.sh")
+@pytest.mark.qemu
 async def test_virtual_machine_moves_between_both_builds(qemu_config):  # noqa: F811
     async with run_cluster(None, link_mib_per_s=200, config=qemu_config) as qemu_cluster:
-        use_released_bundle(qemu_cluster.hosts[0])
-        spec = await qemu_cluster.start_guest(image.MIN_MEMORY_MIB)
+        use_released_bundle(host := qemu_cluster.hosts[0])
+        assert (await host.switch_release(2)).state == "succeeded"
+        spec = await qemu_cluster.start_guest(image.MIN_MEMORY_MIB)  # With that build's RAM size.
+        assert (await host.switch_release(1)).state == "succeeded"
+        await wait_until_replaced(host)
         await wait_until(lambda: is_listening(spec.address), timeout_s=90)
         async with Load(spec.address, bulk=False):
             await move_between_builds(qemu_cluster, spec, wait_until_replaced)

@@ -11,9 +11,15 @@ from pathlib import Path
 from hitless.protocol.configuration import ConfigurationError
 
 PACKAGE_DIRECTORY = Path("/var/cache/hitless/qemu")
-QEMU_PROGRAM = Path("/usr/bin/qemu-system-x86_64")
+_QEMU_PREFIX = Path("/usr/local/lib/hitless/qemu/usr")
+QEMU_PROGRAM = _QEMU_PREFIX / "bin/qemu-system-x86_64"
+QEMU_COMMAND = (
+    str(QEMU_PROGRAM),
+    *("-L", f"{_QEMU_PREFIX}/share/qemu", "-L", f"{_QEMU_PREFIX}/share/seabios"),
+)
 IMAGE_FILES = ("vmlinuz", "initramfs.cpio")
 MIN_MEMORY_MIB = 128
+MACHINE_TYPE = "pc-i440fx-7.2"
 EMULATION = "tcg,tb-size=64"
 
 _MODULES = (
@@ -69,9 +75,9 @@ def build_qemu_command(image_directory: Path, accelerator: str) -> tuple[str, ..
     """Return the hypervisor's `guest_command` for the image in `image_directory`."""
     kernel, initramfs = (str(image_directory / name) for name in IMAGE_FILES)
     # A versioned machine type keeps the device state the same across QEMU upgrades.
-    machine = ("-machine", "pc-i440fx-7.2", "-accel", accelerator, "-cpu", _CPU_MODEL)
+    machine = ("-machine", MACHINE_TYPE, "-accel", accelerator, "-cpu", _CPU_MODEL)
     image = ("-kernel", kernel, "-initrd", initramfs, "-append", _KERNEL_ARGUMENTS)
-    return (str(QEMU_PROGRAM), *machine, *image, "-no-reboot")
+    return (*QEMU_COMMAND, *machine, *image, "-no-reboot")
 
 
 @functools.cache
@@ -79,7 +85,7 @@ def choose_accelerator() -> str:
     """Return "kvm" if the kernel boots under it; with nested paravirtual KVM it hangs."""
     options = ["-accel", "kvm", "-nodefaults", "-display", "none", "-no-reboot"]
     # Without a root file system the kernel panics, which ends QEMU with status 0.
-    command = [str(QEMU_PROGRAM), *options, "-kernel", str(_find_kernel()), "-append", "panic=-1"]
+    command = [*QEMU_COMMAND, *options, "-kernel", str(_find_kernel()), "-append", "panic=-1"]
     with contextlib.suppress(subprocess.SubprocessError):
         subprocess.run(command, capture_output=True, timeout=_KVM_BOOT_TIMEOUT_S, check=True)
         return "kvm"

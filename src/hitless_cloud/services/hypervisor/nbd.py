@@ -13,6 +13,7 @@ import logging
 import os
 import select
 import socket
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -84,6 +85,7 @@ class NbdClient:
         That data is valid only during the call. `size_path` keeps the export's last size.
         """
         self.pending_bytes = 0  # Of the unanswered requests, with the data to be read.
+        self.last_reply_time = 0.0  # Monotonic.
         self.size = spec.size_gb * BYTES_PER_GB
         self.connection: socket.socket | None = None
         self._guest_id = guest_id
@@ -371,6 +373,7 @@ class NbdClient:
                 return
             del self._requests[cookie]
             self.pending_bytes -= length
+            self.last_reply_time = time.monotonic()
             self._backoff.reset()
             self._on_reply(cookie, command, length, received[wire.REPLY.size : end])
             received = received[end:]

@@ -12,6 +12,7 @@ from hitless_cloud.services import nbd_protocol as wire
 from hitless_cloud.services.messages import BYTES_PER_GB, VolumeSpec
 
 _TIMEOUT_S = 10.0  # For each reply.
+_SLOW_SERVER_TIMEOUT_S = 1.0
 _TRIM_BYTES = 1 << 31  # A command's length has 32 bits.
 _ALIGNMENT_BYTES = 1 << 20
 _BLOCK = struct.Struct("4096x")
@@ -21,11 +22,17 @@ Stream = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 async def verify_server(volume: VolumeSpec) -> None:
-    """Raise OSError unless the volume's server answers. This leaves the export to its writer."""
-    async with _connect(volume) as (reader, writer):
-        writer.write(wire.pack_option(wire.OPTION_ABORT, b""))
-        with contextlib.suppress(OSError):  # A server may close without an acknowledgement.
-            await _receive(reader, wire.OPTION_REPLY)
+    """Raise OSError unless this host reaches the volume's server. The export stays its writer's.
+
+    A server that accepts the connection and greets late is as slow for the guest's present host.
+    """
+    async with _open_connection(volume) as (reader, writer):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_SLOW_SERVER_TIMEOUT_S):
+                writer.write(wire.answer_greeting(*await _receive(reader, wire.GREETING)))
+                writer.write(wire.pack_option(wire.OPTION_ABORT, b""))
+                with contextlib.suppress(OSError):  # A server may close without an answer.
+                    await _receive(reader, wire.OPTION_REPLY)
 
 
 async def verify_export(volume: VolumeSpec) -> None:
@@ -64,11 +71,17 @@ async def erase_export(volume: VolumeSpec) -> None:
 @contextlib.asynccontextmanager
 async def _connect(volume: VolumeSpec) -> AsyncIterator[Stream]:
     """Yield a connection on which the next message is an option."""
+    async with _open_connection(volume) as (reader, writer):
+        writer.write(wire.answer_greeting(*await _receive(reader, wire.GREETING)))
+        yield reader, writer
+
+
+@contextlib.asynccontextmanager
+async def _open_connection(volume: VolumeSpec) -> AsyncIterator[Stream]:
     try:
         async with asyncio.timeout(_TIMEOUT_S):
             reader, writer = await asyncio.open_connection(*split_address(volume.server_address))
         with contextlib.closing(writer):
-            writer.write(wire.answer_greeting(*await _receive(reader, wire.GREETING)))
             yield reader, writer
     except OSError as error:
         cause = str(error) or f"no answer within {_TIMEOUT_S:g} s"

@@ -32,7 +32,7 @@ from hitless_cloud.services.hypervisor.guests import (
 from hitless_cloud.services.hypervisor.kernel_path import UNASSIGNED_SLOT
 from hitless_cloud.services.hypervisor.launching import execute_command
 from hitless_cloud.services.hypervisor.packet_programs import GUEST_MAC
-from hitless_cloud.services.hypervisor.qemu import ethernet
+from hitless_cloud.services.hypervisor.qemu import ethernet, ram_size
 from hitless_cloud.services.hypervisor.qemu.monitor import Monitor
 from hitless_cloud.services.messages import GuestSpec
 
@@ -45,9 +45,6 @@ _BASE_ARGUMENTS = (
     *("-nodefaults", "-no-user-config", "-display", "none"),
     *("-chardev", f"socket,id=monitor,fd={CONTROL_DESCRIPTOR}", "-qmp", "chardev:monitor"),
 )
-# Under software emulation, QEMU 7.2 misses writes during a migration if the size of the RAM is a
-# multiple of 256 KiB, and the guest then crashes. See journal/design/qemu-runtime.md.
-_EMULATION_RAM_REDUCTION_KIB = 8
 # Shutting it down fails a migration. In QEMU 7.2, "migrate_cancel" can run while the final save
 # deactivates the disks, and the guest then resumes without them, which aborts QEMU.
 _MIGRATION_CHANNEL = {"instances": [{"type": "migration"}]}
@@ -75,8 +72,8 @@ def _build_arguments(spec: GuestSpec, ram_kib: int, link: int) -> list[str]:
         ("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny"),
         ("-object", "main-loop,id=loop,thread-pool-max=8"),  # Within the guest's task limit.
         ("-m", size),
-        ("-object", f"memory-backend-file,id=ram,{memory}"),
-        ("-machine", "memory-backend=ram"),
+        ("-object", f"memory-backend-file,id={ram_size.RAM_ID},{memory}"),
+        ("-machine", f"memory-backend={ram_size.RAM_ID}"),
         ("-blockdev", f"file,node-name=volume,{volume}"),
         # With a given geometry, a waiting destination does not read the volume.
         ("-device", "virtio-blk-pci,drive=volume,cyls=16383,heads=16,secs=63"),
@@ -181,12 +178,12 @@ class VirtualMachine(Guest):
 class MachineTable(GuestTable):
     runtime_name = "qemu"
     guest_type = VirtualMachine
-    _is_emulated: bool | None = None  # None before the first launch.
+    _accelerator: ram_size.Accelerator | None = None  # None before the first launch.
 
     async def launch(self, guest: Guest, environment: Mapping[str, str] | None = None) -> None:
-        if self._is_emulated is None:
-            self._is_emulated = await self._detect_emulation(guest.spec)
-        ram_kib = guest.spec.memory_mib * 1024 - _EMULATION_RAM_REDUCTION_KIB * self._is_emulated
+        if self._accelerator is None:
+            self._accelerator = await self._probe_accelerator(guest.spec)
+        ram_kib = ram_size.choose_ram_kib(guest.spec, self._accelerator, self.context)
         monitor = get_machine(guest).monitor
         await self._start_qemu(guest, self._unlaunched.pop(guest), {}, monitor, ram_kib)
 
@@ -195,9 +192,8 @@ class MachineTable(GuestTable):
         machine = get_machine(guest)
         machine.monitor.on_stop = lambda: self.tasks.spawn_isolated(self._handle_stop(machine))
 
-    async def create_emulator(self, machine: VirtualMachine) -> Emulator:
+    async def create_emulator(self, machine: VirtualMachine, ram_kib: int) -> Emulator:
         """Start another QEMU process on the RAM and volume of `machine`, to receive its state."""
-        ram_kib = machine.read_ram_kib()
         pending, emulator = await self._create_spare_process(machine.spec, machine.slot_index)
         self.store_spare(machine, emulator)
         try:
@@ -210,6 +206,15 @@ class MachineTable(GuestTable):
             self.discard_emulator(machine, emulator)
             raise
         return emulator
+
+    async def resize_incoming(self, machine: VirtualMachine, ram_kib: int) -> None:
+        """Replace a QEMU process that has received nothing yet, unless its RAM has that size."""
+        if machine.read_ram_kib() != ram_kib:
+            previous = machine.exchange_emulator(await self.create_emulator(machine, ram_kib))
+            self.store_spare(machine, previous)
+            self.watch_exit(machine)
+            self.discard_emulator(machine, previous)
+            await machine.connect_kernel_path()
 
     def continue_machine(self, machine: VirtualMachine) -> None:
         """End a migration in any state, and run the guest in its present process."""
@@ -259,8 +264,7 @@ class MachineTable(GuestTable):
         )
         return pending, link, control
 
-    async def _detect_emulation(self, spec: GuestSpec) -> bool:
-        """Ask a stopped QEMU, since the command may fall back from KVM or only mention it."""
+    async def _probe_accelerator(self, spec: GuestSpec) -> ram_size.Accelerator:
         pending, emulator = await self._create_spare_process(spec, None)
         try:
             with contextlib.closing(pending):
@@ -269,7 +273,7 @@ class MachineTable(GuestTable):
                 descriptors = {2: 2, CONTROL_DESCRIPTOR: control}
                 await execute_command(pending.channel, command, {}, descriptors)
             await _negotiate_capabilities(emulator.monitor)
-            return not (await emulator.monitor.execute("query-kvm"))["enabled"]
+            return await ram_size.query_accelerator(emulator.monitor)
         finally:
             self._close_emulator(emulator)
 

@@ -1,18 +1,28 @@
-"""Live migration of a virtual machine: QEMU's own stream, inside the hypervisors' TLS stream."""
+"""Live migration of a virtual machine, in QEMU's own format.
+
+Its main channel travels as `MachineState` in the hypervisors' TLS stream. From FRAMES_VERSION on,
+`MachineSetup` precedes that, and the pages take the further channels of `multifd.py`.
+"""
 
 import asyncio
 import contextlib
 import socket
-import threading
-from collections.abc import Awaitable
+from collections.abc import AsyncIterator, Awaitable
 
+from hitless.placement.convergence import MAX_THROTTLE_RATIO
+from hitless_cloud.linux.sparse_files import get_resident_size
 from hitless_cloud.services.hypervisor.guest import Guest
+from hitless_cloud.services.hypervisor.migration.memory.activity import Activity
+from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess
+from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
+from hitless_cloud.services.hypervisor.migration.memory.sizing import plan_copy
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
+    FRAMES_VERSION,
     Accepted,
     EndRound,
+    MachineSetup,
     MachineState,
 )
-from hitless_cloud.services.hypervisor.migration.protocol.record import Decision
 from hitless_cloud.services.hypervisor.migration.protocol.source import Source
 from hitless_cloud.services.hypervisor.migration.protocol.stream import (
     STALL_TIMEOUT_S,
@@ -20,49 +30,56 @@ from hitless_cloud.services.hypervisor.migration.protocol.stream import (
     finish_despite_cancellation,
 )
 from hitless_cloud.services.hypervisor.migration.protocol.switchover import PAUSE_TIMEOUT_S
-from hitless_cloud.services.hypervisor.qemu.machines import MachineTable, get_machine
+from hitless_cloud.services.hypervisor.qemu import multifd, ram_size
+from hitless_cloud.services.hypervisor.qemu.activity import monitor_machines
+from hitless_cloud.services.hypervisor.qemu.machines import (
+    MachineTable,
+    VirtualMachine,
+    get_machine,
+)
 from hitless_cloud.services.hypervisor.qemu.priority import boost_process
 from hitless_cloud.services.hypervisor.qemu.sending import Sender, receive_state
+from hitless_cloud.services.hypervisor.qemu.upload import CHUNK_BYTES, Upload
 from hitless_cloud.services.messages import GuestSpec, MigrationSpec
+from hitless_cloud.services.retry import repeat_forever
 
-_CHUNK_BYTES = 256 << 10
+_MAX_MESSAGE_BYTES = 2 * CHUNK_BYTES
+_MAX_HEADER_BYTES = 64 << 10
 _PROGRESS_INTERVAL_S = 0.25
 
 
-class _Upload:
-    def __init__(self, stream: Stream, channel: socket.socket, decision: Decision) -> None:
-        self.size = 0
-        self._decision = decision
-        self._lock = threading.Lock()
-        self._is_abandoned = False
-        self._stream = stream
-        self._channel = channel
-
-    def send_chunks(self) -> None:
-        """Return once the destination has loaded the state. Runs in the stream's thread."""
-        while content := self._channel.recv(_CHUNK_BYTES):
-            self._stream.send(MachineState(content))
-            self.size += len(content)
-        with self._lock:
-            if self._is_abandoned:
-                raise ConnectionError("the guest continues on the source")
-            self._decision.record_checkpoint()
-        self._stream.call(EndRound())
-
-    def abandon(self) -> None:
-        """From now on, the destination becomes ready only if the decision has a checkpoint."""
-        with self._lock:
-            self._is_abandoned = True
+def _receive_setup(stream: Stream, spec: GuestSpec) -> MachineSetup:
+    """Accept the Hello."""
+    setup = stream.accept_and_receive()
+    if not isinstance(setup, MachineSetup):
+        raise ValueError(f"expected MachineSetup, received {type(setup).__name__}")
+    if setup.ram_kib not in ram_size.list_ram_kib(spec):
+        raise ValueError(f"ram_kib={setup.ram_kib} does not fit memory_mib={spec.memory_mib}")
+    return setup
 
 
-def _receive_chunks(stream: Stream, channel: socket.socket) -> None:
+def _receive_header(stream: Stream, spec: GuestSpec) -> tuple[bytes, int]:
+    """Accept the Hello. Return the start of QEMU's stream, and the size of its RAM in KiB."""
     stream.send(Accepted())
-    while isinstance(request := stream.receive(2 * _CHUNK_BYTES), MachineState):
-        with contextlib.suppress(BrokenPipeError):  # QEMU does not read the stream's trailer.
+    content = b""
+    while (ram_kib := ram_size.find_ram_kib(spec, content)) is None:
+        request = stream.receive(_MAX_MESSAGE_BYTES)
+        if not isinstance(request, MachineState) or len(content) > _MAX_HEADER_BYTES:
+            raise ValueError(f"QEMU's stream has no RAM of memory_mib={spec.memory_mib}")
+        content += request.content
+    return content, ram_kib
+
+
+def _receive_chunks(stream: Stream, channel: socket.socket, header: bytes = b"") -> None:
+    channel.settimeout(STALL_TIMEOUT_S)
+    channel.sendall(header)
+    while isinstance(request := stream.receive(_MAX_MESSAGE_BYTES), MachineState):
+        with contextlib.suppress(ConnectionError):  # QEMU does not read the stream's trailer.
             channel.sendall(request.content)
     if not isinstance(request, EndRound):
         raise ValueError(f"expected MachineState or EndRound, received {type(request).__name__}")
-    channel.shutdown(socket.SHUT_WR)
+    with contextlib.suppress(OSError):
+        channel.shutdown(socket.SHUT_WR)
 
 
 class QemuMethod:
@@ -76,40 +93,30 @@ class QemuMethod:
 
     async def send_guest(self, source: Source, spec: MigrationSpec) -> None:
         machine = get_machine(source.guest)
+        accelerator = await ram_size.query_accelerator(machine.monitor)
+        ram_size.check_migratable(machine.spec, machine.read_ram_kib(), accelerator)
         stream = await source.connect()
         await stream.run(source.decision.persist_preparation)
-        sender = Sender(self._table, machine, PAUSE_TIMEOUT_S)
-        output, channel = socket.socketpair()
-        upload = _Upload(stream, channel, source.decision)
-        with output, channel:
-            uploading = asyncio.create_task(stream.run(upload.send_chunks))
-            try:
-                async with sender.send_state(output, local=False):
-                    while not (await asyncio.wait([uploading], timeout=_PROGRESS_INTERVAL_S))[0]:
-                        source.report_progress(upload.size / 2**20)
-                    uploading.result()
-                    packets = await sender.collect_unreceived_packets()
-                    await machine.volume.disconnect()
-                source.report_progress(upload.size / 2**20)
-                await source.decide(stream, packets, sender.pause_start_time)
-            except BaseException as error:
-                upload.abandon()
-                await finish_despite_cancellation(source.revoke_checkpoint(error))
-                raise
-            finally:
-                if machine.state != "departed":
-                    sender.cancel()
-                    channel.shutdown(socket.SHUT_RDWR)  # Unblocks QEMU and the stream's thread.
-                    uploading.cancel()
-                    await asyncio.gather(uploading, return_exceptions=True)
+        async with self._open_channels(source, stream, spec) as processes:
+            upload = Upload(machine, stream, processes, source.decision)
+            with contextlib.closing(upload):
+                await self._send_machine(source, stream, upload, spec.max_throttle_ratio)
 
     async def receive_guest(self, stream: Stream, guest: Guest) -> None:
+        machine = get_machine(guest)
+        if stream.version >= FRAMES_VERSION:
+            await self._receive_channels(stream, machine)
+            return
+        header, ram_kib = await stream.run(lambda: _receive_header(stream, guest.spec))
+        await self._table.resize_incoming(machine, ram_kib)
         channel, source = socket.socketpair()
         with channel, source:
-            channel.settimeout(STALL_TIMEOUT_S)
-            async with receive_state(get_machine(guest).monitor, source, local=False) as loading:
-                await stream.run(lambda: _receive_chunks(stream, channel))
+            async with receive_state(machine.monitor, source, local=False) as loading:
+                await stream.run(lambda: _receive_chunks(stream, channel, header))
                 await loading.wait_until_completed()
+
+    def open_page_output(self, guest: Guest) -> socket.socket:
+        return multifd.connect_channel(guest)
 
     def resume_guest(self, guest: Guest) -> None:
         boost_process(guest.pid, guest.pidfd)
@@ -121,7 +128,64 @@ class QemuMethod:
         return asyncio.sleep(0)
 
     async def monitor_activity(self) -> None:
-        """QEMU 7.2 measures dirty rates only with KVM or large guests, so none is reported."""
+        await repeat_forever(lambda: monitor_machines(self._table))
 
     def close(self) -> None:
         pass
+
+    @contextlib.asynccontextmanager
+    async def _open_channels(
+        self, source: Source, stream: Stream, spec: MigrationSpec
+    ) -> AsyncIterator[dict[Stream, CopyProcess]]:
+        """Yield the streams for multifd, or none below the cap that has them."""
+        machine, count = get_machine(source.guest), 0
+        if stream.version >= FRAMES_VERSION:
+            sizes = (machine.spec.memory_mib, get_resident_size(machine.memory) / MIB)
+            rates = (spec.link_mib_per_s, self._table.context.config.node.migration_mib_per_s)
+            count = max(1, plan_copy(*sizes, Activity(0, 0), *rates, has_frames=True).process_count)
+            setup = MachineSetup(machine.read_ram_kib(), count)
+            await stream.run(lambda: multifd.prepare_loopback(machine))
+            await stream.run(lambda: stream.call(setup))
+        arguments = (machine.spec.guest_id, spec, stream.version, None, count)
+        async with source.link.open_page_streams(*arguments) as processes:
+            yield processes
+
+    async def _send_machine(
+        self, source: Source, stream: Stream, upload: Upload, max_throttle_ratio: float
+    ) -> None:
+        machine = get_machine(source.guest)
+        sender = Sender(self._table, machine, PAUSE_TIMEOUT_S)
+        sender.max_throttle_ratio = min(max_throttle_ratio, MAX_THROTTLE_RATIO)
+        uploading = asyncio.create_task(upload.send_state())
+        try:
+            async with sender.send_state(upload.target, local=False):
+                while not (await asyncio.wait([uploading], timeout=_PROGRESS_INTERVAL_S))[0]:
+                    source.report_progress(upload.size / MIB)
+                    sender.check_failure()
+                uploading.result()
+                packets = await sender.collect_unreceived_packets()
+                await machine.volume.disconnect()
+            source.report_progress(upload.size / MIB)
+            source.record_stall(sender.longest_stall_s)
+            await source.decide(stream, packets, sender.pause_start_time)
+        except BaseException as error:
+            upload.abandon()
+            await finish_despite_cancellation(source.revoke_checkpoint(error))
+            raise
+        finally:
+            if machine.state != "departed":
+                sender.cancel()
+                upload.break_channels()
+                uploading.cancel()
+                await asyncio.gather(uploading, return_exceptions=True)
+
+    async def _receive_channels(self, stream: Stream, machine: VirtualMachine) -> None:
+        setup = await stream.run(lambda: _receive_setup(stream, machine.spec))
+        await self._table.resize_incoming(machine, setup.ram_kib)
+        await stream.run(lambda: multifd.prepare_loopback(machine))
+        address = multifd.Multifd(multifd.INCOMING_PORT, setup.channel_count)
+        async with receive_state(machine.monitor, address, local=False) as loading:
+            with await stream.run(lambda: multifd.connect_channel(machine)) as channel:
+                await stream.run(lambda: stream.send(Accepted()))
+                await stream.run(lambda: _receive_chunks(stream, channel))
+                await loading.wait_until_completed()

@@ -169,7 +169,7 @@ class QemuRuntime(LocalRuntime):
         # Otherwise the guest may be queued behind the start or the translation of another process.
         boost_process(machine.pid, machine.pidfd)
         try:
-            spare = await self._machines.create_emulator(machine)
+            spare = await self._machines.create_emulator(machine, machine.read_ram_kib())
             spool = self._get_spool(read_pid(spare.pidfd))
             try:
                 await asyncio.to_thread(spool.create)

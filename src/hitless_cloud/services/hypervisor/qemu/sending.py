@@ -29,13 +29,17 @@ from hitless_cloud.services.hypervisor.qemu.machines import (
     VirtualMachine,
 )
 from hitless_cloud.services.hypervisor.qemu.monitor import CLOSED_EVENT, Monitor
+from hitless_cloud.services.hypervisor.qemu.multifd import Multifd
 from hitless_cloud.services.hypervisor.qemu.priority import boost_process
+
+Channel = socket.socket | Multifd
 
 _DRAIN_TIMEOUT_S = 0.01
 _DISK_IDLE_TIMEOUT_S = 0.5
 _STEP_TIMEOUT_S = 5.0
 _RECEIVING_TIMEOUT_S = 8.0
 _RECEIVING_INTERVAL_S = 0.2
+_STALL_QUERY_INTERVAL_S = 0.01
 _QUEUE_INDEX_MODULUS = 1 << 16
 _UNLIMITED_BYTES_PER_S = 1 << 40  # QEMU's own limiter sends in bursts; the stream sets the pace.
 _DOWNTIME_MS_BY_PASS = {1: 10, 8: 50, 16: 150}  # The longest final copy that QEMU may choose.
@@ -66,27 +70,38 @@ class Outcome:
 
     async def wait_until_completed(self) -> None:
         await self._ended.wait()
-        if self._status != "completed":
+        self.check_failure()
+
+    def check_failure(self) -> None:
+        if self._status not in ("", "completed"):
             raise ConnectionError(f"QEMU's migration ended with status={self._status}")
 
 
-async def _prepare_channel(monitor: Monitor, channel: socket.socket, *, local: bool) -> None:
-    states = {"events": True, "x-ignore-shared": local}
+async def _prepare_channel(
+    monitor: Monitor, channel: Channel, *, local: bool, throttles: bool = False
+) -> str:
+    """Return the URI of `channel`."""
+    states = {"events": True, "x-ignore-shared": local, "multifd": isinstance(channel, Multifd)}
+    states["auto-converge"] = throttles
     capabilities = [{"capability": name, "state": state} for name, state in states.items()]
     await monitor.execute("migrate-set-capabilities", {"capabilities": capabilities})
+    if isinstance(channel, Multifd):
+        await monitor.execute("migrate-set-parameters", {"multifd-channels": channel.channel_count})
+        return channel.uri
     with channel:
         await monitor.execute("getfd", {"fdname": "migration"}, [channel.fileno()])
+    return "fd:migration"
 
 
 @contextlib.asynccontextmanager
 async def receive_state(
-    monitor: Monitor, channel: socket.socket, *, local: bool
+    monitor: Monitor, channel: Channel, *, local: bool
 ) -> AsyncIterator[Outcome]:
     """Make a waiting QEMU load from `channel`, which this closes. The guest stays stopped."""
-    await _prepare_channel(monitor, channel, local=local)
+    uri = await _prepare_channel(monitor, channel, local=local)
     outcome = Outcome()
     with monitor.subscribe(outcome.handle_event):
-        await monitor.execute("migrate-incoming", {"uri": "fd:migration"})
+        await monitor.execute("migrate-incoming", {"uri": uri})
         yield outcome
 
 
@@ -117,6 +132,8 @@ class Sender:
         self, table: MachineTable, machine: VirtualMachine, pause_timeout_s: float
     ) -> None:
         self.pause_start_time = 0.0
+        self.longest_stall_s = 0.0  # Of a remote migration, with or without a STOP event.
+        self.max_throttle_ratio = 0.0
         self.idle_queue_index: int | None = None  # From `find_idle_queue_index`.
         self._table = table
         self._machine = machine
@@ -126,28 +143,31 @@ class Sender:
         self._counter: FrameCounter
         self._first_count = 0  # The counter's, at the start of the log.
         self._passed_count = 0  # The logged frames that had left the buffer at the stop.
-        self._has_suspended = False
+        self._has_suspended = self._has_waited_for_disk = False
         self._timeout = asyncio.timeout(None)
 
     @contextlib.asynccontextmanager
-    async def send_state(self, channel: socket.socket, *, local: bool) -> AsyncIterator[None]:
+    async def send_state(self, channel: Channel, *, local: bool) -> AsyncIterator[None]:
         """Make QEMU save to `channel`, which this closes. The block ends at the pause's timeout."""
         with contextlib.closing(FrameCounter()) as self._counter:
             async with self._save_state(channel, local=local):
                 yield
 
     @contextlib.asynccontextmanager
-    async def _save_state(self, channel: socket.socket, *, local: bool) -> AsyncIterator[None]:
+    async def _save_state(self, channel: Channel, *, local: bool) -> AsyncIterator[None]:
         monitor = self._machine.monitor
         if self._machine.continuation is not None:  # It would cancel this migration.
             done, _ = await asyncio.wait([self._machine.continuation], timeout=_STEP_TIMEOUT_S)
             if not done:
                 raise TimeoutError(f"QEMU did not resume the guest in {_STEP_TIMEOUT_S:g} s")
-        await _prepare_channel(monitor, channel, local=local)
+        percent = int(self.max_throttle_ratio * 100)
+        uri = await _prepare_channel(monitor, channel, local=local, throttles=percent > 0)
         limits = {
             "max-bandwidth": _UNLIMITED_BYTES_PER_S,
             "downtime-limit": _DOWNTIME_MS_BY_PASS[1],
         }
+        if percent:  # QEMU applies it once the guest writes faster than the copy.
+            limits |= {"cpu-throttle-initial": percent, "max-cpu-throttle": percent}
         await monitor.execute("migrate-set-parameters", limits)
         await self._wake_guest()
         await self._counter.attach(monitor)
@@ -166,14 +186,18 @@ class Sender:
                 with monitor.subscribe(self._handle_event):
                     self._has_suspended |= await self._is_suspended()
                     self._check_awake()
-                    await monitor.execute("migrate", {"uri": "fd:migration"})
-                    yield
+                    async with contextlib.nullcontext() if local else self._watch_stalls():
+                        await monitor.execute("migrate", {"uri": uri})
+                        yield
                     self._check_awake()
         except TimeoutError:
             if not self._timeout.expired():
                 raise
             if self.pause_start_time:
                 raise TimeoutError(f"the pause took over {self._pause_timeout_s} s") from None
+            if self._has_waited_for_disk:
+                detail = f"QEMU stopped the guest for over {self._pause_timeout_s} s"
+                raise TimeoutError(f"{detail}, and waits for its volume") from None
             if local:
                 raise TimeoutError(f"QEMU did not save in {_STEP_TIMEOUT_S:g} s") from None
             detail = f"the guest's RAM did not converge in {_MAX_PASS_COUNT} passes"
@@ -187,12 +211,47 @@ class Sender:
         index = await self._query_queue_index()
         return self._select_unreceived_packets(self._machine.inbound.log, index)
 
+    def check_failure(self) -> None:
+        """Raise if QEMU has given up, which it may do before it has connected every channel."""
+        self._outcome.check_failure()
+
     def cancel(self) -> None:
         if self.pause_start_time:  # Its query precedes the commands that continue the guest.
             self._table.tasks.spawn_isolated(self._repeat_purged_packets(self._machine.inbound.log))
         self._machine.inbound.set_logging(False)
         self._table.continue_machine(self._machine)
         self._machine.release_packets()
+
+    @contextlib.asynccontextmanager
+    async def _watch_stalls(self) -> AsyncIterator[None]:
+        """Time the monitor's answers, which wait for the same lock as the guest's devices.
+
+        QEMU holds it without a STOP event while it reads the dirty log or drains the disk.
+        """
+        task = asyncio.create_task(self._repeat_queries())
+        try:
+            yield
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+    async def _repeat_queries(self) -> None:
+        loop = asyncio.get_running_loop()
+        while True:
+            start_time = loop.time()
+            timer = loop.call_later(self._pause_timeout_s, self._check_disk_wait)
+            try:
+                with contextlib.suppress(OSError):  # If QEMU has exited, the migration fails too.
+                    await self._machine.monitor.execute("query-status")
+            finally:
+                timer.cancel()
+                self.longest_stall_s = max(self.longest_stall_s, loop.time() - start_time)
+            await asyncio.sleep(_STALL_QUERY_INTERVAL_S)
+
+    def _check_disk_wait(self) -> None:
+        if self._machine.volume.client.pending_bytes and not self._timeout.expired():
+            self._has_waited_for_disk = True
+            self._timeout.reschedule(asyncio.get_running_loop().time())
 
     def _select_unreceived_packets(
         self, log: FrameLog, queue_index: int, skipped_count: int = 0

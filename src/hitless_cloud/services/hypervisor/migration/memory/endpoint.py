@@ -48,6 +48,7 @@ class PageEndpoint:
         self._hypervisor = hypervisor
         self._stream = Stream(connection, channel.recv())
         self._sender: PageSender
+        self._keys: tuple[bytes, bytes]  # For `send_bytes`.
 
     def connect(self, tls: TlsConfig, address: str, node: str, version: int, hello: Hello) -> None:
         context = load_context(tls, server_side=False)
@@ -74,6 +75,26 @@ class PageEndpoint:
 
     def send_round(self, page_set: PageSet, options: RoundOptions) -> None:
         self._sender.send_round(page_set, options)
+
+    def prepare_byte_sender(self, hello: FramesHello) -> None:
+        self._keys = (hello.source_key, hello.destination_key)
+
+    def send_bytes(self, source: int) -> None:
+        """Send what the hypervisor's blocking socket `source` receives, until its end."""
+        from hitless_cloud.services.hypervisor.migration.memory import frames
+
+        channel = frames.RecordChannel(self._connection, *self._keys, STALL_TIMEOUT_S)
+        with socket.socket(fileno=self._copy_descriptor(source)) as connection:
+            frames.send_bytes(channel, connection, self._report_progress)
+
+    def receive_bytes(self, hello: FramesHello, output: int) -> object:
+        """Pass the stream to the hypervisor's socket `output`."""
+        from hitless_cloud.services.hypervisor.migration.memory import frames
+
+        keys = (hello.destination_key, hello.source_key)
+        with socket.socket(fileno=self._copy_descriptor(output)) as connection:
+            connection.setblocking(True)
+            frames.receive_bytes(frames.RecordChannel(self._connection, *keys, 0), connection)
 
     def accept(self, tls: TlsConfig) -> tuple[Identity, Hello | FramesHello]:
         identity = self._stream.accept(load_context(tls, server_side=True))

@@ -13,6 +13,8 @@ earlier records give a record's size, so nothing is read before it is authentica
 
 ZEROS replaces its ranges by holes. The destination answers END_ROUND with the same frame once its
 RAM has the round, so a truncated stream is never acknowledged. Integers are little-endian.
+
+A channel of QEMU's multifd has no frames: each piece is a record with its size, and one with it.
 """
 
 import contextlib
@@ -21,6 +23,7 @@ import functools
 import itertools
 import socket
 import struct
+from collections.abc import Callable
 from typing import NamedTuple, NoReturn
 
 from cryptography.exceptions import InvalidTag
@@ -36,6 +39,8 @@ MAX_RECORD_BYTES = 512 << 10
 HEADER = struct.Struct("<B4I")
 _RANGE = struct.Struct("<2Q")
 _NONCE_SIZE = 12
+_SIZE_BYTES = 4
+_PROGRESS_BYTES = 4 << 20
 
 
 class Kind(enum.IntEnum):
@@ -163,6 +168,31 @@ def receive_frames(channel: RecordChannel, memory: int) -> NoReturn:
                 _receive_frame(channel, header, writer)
             else:
                 raise ValueError(f"invalid frame in round {round_number}: {header}")
+
+
+def send_bytes(
+    channel: RecordChannel, source: socket.socket, report_progress: Callable[[int], None]
+) -> None:
+    """Send all that `source` receives until its end."""
+    buffer, unreported_size = memoryview(bytearray(MAX_RECORD_BYTES)), 0
+    while size := source.recv_into(buffer):
+        channel.send_record(size.to_bytes(_SIZE_BYTES, "little"))
+        channel.send_record(buffer[:size], has_more=False)
+        if (unreported_size := unreported_size + size) >= _PROGRESS_BYTES:
+            report_progress(unreported_size)
+            unreported_size = 0
+    report_progress(unreported_size)
+
+
+def receive_bytes(channel: RecordChannel, output: socket.socket) -> NoReturn:
+    """Pass what `send_bytes` has sent to `output`, until the connection ends."""
+    buffer = memoryview(bytearray(MAX_RECORD_BYTES))
+    while True:
+        size = int.from_bytes(channel.receive_record(_SIZE_BYTES), "little")
+        if size > MAX_RECORD_BYTES:
+            raise ValueError(f"a record of {size=} exceeds {MAX_RECORD_BYTES} bytes")
+        channel.receive_record_into(buffer[:size])
+        output.sendall(buffer[:size])
 
 
 def _has_valid_sizes(header: Header) -> bool:

@@ -73,7 +73,7 @@ class ActivityMonitor:
                 if has_deltas:
                     link_mib_per_s = context.config.node.migration_mib_per_s
                     activity = discount_deltas(guest.spec.memory_mib, activity, link_mib_per_s)
-                self._report_activity(guest, activity)
+                report_activity(self._table, guest, activity)
         return cpu_s
 
     def close(self) -> None:
@@ -82,10 +82,11 @@ class ActivityMonitor:
             meter.tracker.reserved = True
         self._executor.shutdown(wait=False)
 
-    def _report_activity(self, guest: Guest, activity: Activity) -> None:
-        """Report `activity` if it differs much from the last report, which is a database write."""
-        values = (activity.dirty_mib_per_s, activity.working_set_mib)
-        pairs = zip((guest.dirty_mib_per_s, guest.working_set_mib), values, strict=True)
-        if any(old is None or abs(new - old) > 1 + 0.15 * old for old, new in pairs):
-            guest.dirty_mib_per_s, guest.working_set_mib = (round(value, 3) for value in values)
-            self._table.context.report_change()
+
+def report_activity(table: GuestTable, guest: Guest, activity: Activity) -> None:
+    """Report `activity` if it differs much from the last report, which is a database write."""
+    values = (activity.dirty_mib_per_s, activity.working_set_mib)
+    pairs = zip((guest.dirty_mib_per_s, guest.working_set_mib), values, strict=True)
+    if any(old is None or abs(new - old) > 1 + 0.15 * old for old, new in pairs):
+        guest.dirty_mib_per_s, guest.working_set_mib = (round(value, 3) for value in values)
+        table.context.report_change()

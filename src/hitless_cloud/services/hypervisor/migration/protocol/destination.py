@@ -251,6 +251,12 @@ class Receiver:
         try:
             if isinstance(hello, FramesHello):
                 await stream.run(functools.partial(stream.send, Accepted()))
+                if output := await stream.run(lambda: self._method.open_page_output(guest)):
+                    with output:
+                        arguments = (hello, output.fileno())
+                        return await stream.run(
+                            lambda: process.call(PageEndpoint.receive_bytes, *arguments)
+                        )
             return await stream.run(lambda: process.call(PageEndpoint.receive_pages, hello, memory))
         finally:
             del self._copy_processes[process]

@@ -17,6 +17,7 @@ from hitless_cloud.services.hypervisor.migration.protocol.destination import (
     start_incoming_guest,
 )
 from hitless_cloud.services.hypervisor.migration.protocol.link import Link
+from hitless_cloud.services.hypervisor.migration.protocol.messages import FRAMES_VERSION
 from hitless_cloud.services.hypervisor.migration.protocol.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.protocol.record import (
     Decision,
@@ -158,7 +159,8 @@ class MigrationEngine:
     def _uses_copy_processes(self, spec: GuestSpec) -> bool:
         config = self._table.context.config.hypervisor
         is_process = config is not None and config.runtime == "process"
-        return is_process and spec.memory_mib >= COPY_PROCESS_MIN_MEMORY_MIB
+        has_frames = self._table.context.membership.state.cap >= FRAMES_VERSION
+        return (is_process or has_frames) and spec.memory_mib >= COPY_PROCESS_MIN_MEMORY_MIB
 
     def _check_stalls(self) -> None:
         if causes := self.list_stall_causes():

@@ -47,9 +47,12 @@ class Link:
 
     @contextlib.asynccontextmanager
     async def open_page_streams(
-        self, guest_id: str, spec: MigrationSpec, version: int, memory: int, count: int
+        self, guest_id: str, spec: MigrationSpec, version: int, memory: int | None, count: int
     ) -> AsyncIterator[dict[Stream, CopyProcess]]:
-        """Yield `count` streams, each with a process that reads the RAM from `memory`."""
+        """Yield `count` streams, each with a process that reads the RAM from `memory`.
+
+        Without `memory`, each process is ready for `PageEndpoint.send_bytes`.
+        """
         processes: dict[Stream, CopyProcess] = {}
         peer = (spec.destination_address, spec.destination)
         host_bytes_per_s = self._context.config.node.migration_mib_per_s * MIB
@@ -66,7 +69,11 @@ class Link:
                 process.call(PageEndpoint.connect, self._context.config.tls, *peer, version, hello)
             stream.limit_rate(host_bytes_per_s, spec.link_mib_per_s * MIB / count)
             link_event = self.available_event
-            process.call(PageEndpoint.prepare_sender, hello, memory, link_event, index, count)
+            if memory is None:
+                assert isinstance(hello, FramesHello)
+                process.call(PageEndpoint.prepare_byte_sender, hello)
+            else:
+                process.call(PageEndpoint.prepare_sender, hello, memory, link_event, index, count)
 
         with contextlib.ExitStack() as stack:
             for _ in range(count):

@@ -135,6 +135,13 @@ class FramesHello(Strict, frozen=True):
         return f"FramesHello({self.guest_id!r}, {self.migration_id!r})"  # Without the keys.
 
 
+class MachineSetup(Strict, frozen=True):
+    """From FRAMES_VERSION on, it precedes `MachineState`, and the streams of `channel_count`."""
+
+    ram_kib: Annotated[int, Meta(ge=1)]
+    channel_count: Annotated[int, Meta(ge=1, le=255)]  # Of QEMU's multifd.
+
+
 STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused, MachineState)
 # A message's index here is its kind in the frame header: append only.
-MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress, ExportSize, FramesHello)
+MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress, ExportSize, FramesHello, MachineSetup)

@@ -1,5 +1,6 @@
 """The part of a migration that depends on the kind of guest."""
 
+import socket
 from collections.abc import Awaitable
 from typing import TYPE_CHECKING, Protocol
 
@@ -20,6 +21,9 @@ class MigrationMethod(Protocol):
 
     async def receive_guest(self, stream: Stream, guest: Guest) -> None:
         """Accept the Hello, and return once `guest` could run. The caller sends the last reply."""
+
+    def open_page_output(self, guest: Guest) -> socket.socket | None:
+        """Return where the bytes of one page stream go, or None if it has frames. Blocks."""
 
     def resume_guest(self, guest: Guest) -> None:
         """Start a guest that has arrived. Repeating this has no effect."""

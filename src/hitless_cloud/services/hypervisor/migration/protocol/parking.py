@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import time
 from collections.abc import Iterator
 
 from hitless.protocol.guest import ControlKind, encode_control
@@ -11,7 +12,8 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.protocol.messages import MigrationError
 
 _THROTTLE_PERIOD_S = 0.05
-_VOLUME_TIMEOUT_S = 15.0
+_VOLUME_TIMEOUT_S = 15.0  # Without any reply of the volume's server.
+_MAX_PARK_DURATION_S = 120.0  # For a guest that keeps starting requests.
 
 
 async def park_guest(guest: Guest) -> None:
@@ -31,17 +33,29 @@ def resume_guest(guest: Guest) -> None:
         guest.control.send(encode_control(ControlKind.RESUME))
 
 
+async def park_after_volume_requests(guest: Guest) -> None:
+    """Return once the guest has parked. Raises MigrationError if its volume makes no progress."""
+    start_time, parking = time.monotonic(), asyncio.create_task(park_guest(guest))
+    try:
+        while not parking.done():
+            progress_time = max(start_time, guest.volume.client.last_reply_time)
+            deadline = min(progress_time + _VOLUME_TIMEOUT_S, start_time + _MAX_PARK_DURATION_S)
+            if (now := time.monotonic()) >= deadline:
+                detail = f"the guest did not park in {now - start_time:.0f} s"
+                raise MigrationError("failed", f"{detail}; its volume may be stalled")
+            await asyncio.wait([parking], timeout=deadline - now)
+        parking.result()
+    finally:
+        parking.cancel()
+
+
 async def wait_for_volume_requests(guest: Guest) -> None:
     """Return once each volume request that the guest has begun is finished. It then runs on.
 
     Only the guest knows them all: the kernel pins a read's pages before it queues the request.
     """
     try:
-        async with asyncio.timeout(_VOLUME_TIMEOUT_S):
-            await park_guest(guest)
-    except TimeoutError:
-        detail = f"the guest did not park in {_VOLUME_TIMEOUT_S:g} s; its volume may be stalled"
-        raise MigrationError("failed", detail) from None
+        await park_after_volume_requests(guest)
     finally:
         resume_guest(guest)
 

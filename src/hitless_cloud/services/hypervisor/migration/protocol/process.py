@@ -131,6 +131,9 @@ class ProcessMethod:
         async with asyncio.timeout(_INCOMING_TIMEOUT_S):
             await parking.park_guest(guest)  # It has installed the sockets.
 
+    def open_page_output(self, guest: Guest) -> None:
+        return None
+
     def resume_guest(self, guest: Guest) -> None:
         parking.resume_guest(guest)
 

@@ -9,6 +9,7 @@ from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
+from hitless_cloud.services.hypervisor.migration.protocol.detached import run_detached
 from hitless_cloud.services.hypervisor.migration.protocol.forwarding import MigrationRelay
 from hitless_cloud.services.hypervisor.migration.protocol.link import Link
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
@@ -67,6 +68,7 @@ class Source:
         self._record = record
         self._streams: list[Stream] = []
         self._share_mib_per_s = 0.0
+        self._longest_stall_s = 0.0
 
     async def migrate(self, spec: MigrationSpec) -> None:
         """End with the guest departed or the abort reported, even if cancelled."""
@@ -137,7 +139,7 @@ class Source:
     async def _persist_abort(self) -> None:
         while not self.resume_allowed.is_set():
             try:
-                await asyncio.to_thread(self.decision.persist_abort)
+                await run_detached(self.decision.persist_abort)
             except OSError as error:
                 self._disk_failure = f"fails ({error})"
                 await wait_for_event(self.resume_allowed, _ABORT_RETRY_INTERVAL_S)
@@ -209,24 +211,32 @@ class Source:
             (time.monotonic() - ready_time) * 1000,
         )
 
+    def record_stall(self, duration_s: float) -> None:
+        """The reported pause is the longest of the guest's stalls and of its switchover."""
+        self._longest_stall_s = max(self._longest_stall_s, duration_s)
+
     def _report_pause(self, pause_start_time: float) -> None:
         """Uses `detail`, because the messages and rows of released versions have no such field."""
-        detail = f"pause_ms={(time.monotonic() - pause_start_time) * 1000:.1f}"
+        self.record_stall(time.monotonic() - pause_start_time)
+        detail = f"pause_ms={self._longest_stall_s * 1000:.1f}"
         self.guest.migration_report = MigrationReport(
             self._record.migration_id, "switched", self.copied_mib, detail=detail
         )
         self._table.context.report_change()
 
     async def _send_host_state(self, stream: Stream, deadline: float) -> None:
-        def send_state() -> None:
+        def read_state() -> list[object]:
+            requests: list[object] = []
             if size := read_export_size(self.guest.volume.size_path):
-                stream.call(ExportSize(size))
+                requests.append(ExportSize(size))
             if flows := udp_flows.export_flows(self.guest.spec.address):
-                stream.call(UdpFlows(flows))
+                requests.append(UdpFlows(flows))
+            return requests
 
         try:
             async with asyncio.timeout(deadline - time.monotonic()):
-                await stream.run(send_state)
+                if requests := await run_detached(read_state):
+                    await stream.run(lambda: stream.call(*requests))
         except TimeoutError:
             raise TimeoutError(f"the switchover took over {_FLOWS_TIMEOUT_S} s") from None
 

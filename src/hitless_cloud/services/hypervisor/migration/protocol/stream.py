@@ -166,14 +166,17 @@ class Stream:
                 raise ConnectionError("the other hypervisor closed the connection")
             buffer = buffer[size:]
 
-    def call(self, request: object) -> None:
-        self.send(request)
-        reply = self.receive()
-        if isinstance(reply, FallbackAddress):
-            self.fallback_address, reply = reply.address, self.receive()
-        if not isinstance(reply, Accepted):
-            detail = reply.detail if isinstance(reply, Refused) else type(reply).__name__
-            raise ConnectionError(f"the destination refused {type(request).__name__}: {detail}")
+    def call(self, *requests: object) -> None:
+        """Return once the destination has accepted all `requests`, which take one round trip."""
+        for request in requests:
+            self.send(request)
+        for name in (type(request).__name__ for request in requests):
+            reply = self.receive()
+            if isinstance(reply, FallbackAddress):
+                self.fallback_address, reply = reply.address, self.receive()
+            if not isinstance(reply, Accepted):
+                detail = reply.detail if isinstance(reply, Refused) else type(reply).__name__
+                raise ConnectionError(f"the destination refused {name}: {detail}")
 
     def accept_and_receive(self) -> object:
         """Accept the last request, and return the next."""

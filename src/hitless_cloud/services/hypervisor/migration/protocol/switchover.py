@@ -1,10 +1,11 @@
 """The source's part of the pause, up to the point at which the destination is ready."""
 
 import asyncio
+import contextlib
 import logging
 import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from hitless_cloud.linux import tcp_diag
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -12,8 +13,12 @@ from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration.memory.precopy import Precopy
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
 from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
+from hitless_cloud.services.hypervisor.migration.protocol.detached import run_detached
 from hitless_cloud.services.hypervisor.migration.protocol.messages import Checkpoint, SocketState
-from hitless_cloud.services.hypervisor.migration.protocol.parking import park_guest, resume_guest
+from hitless_cloud.services.hypervisor.migration.protocol.parking import (
+    park_after_volume_requests,
+    resume_guest,
+)
 from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream
 from hitless_cloud.services.hypervisor.migration.sockets import checkpoint as sockets
 from hitless_cloud.services.hypervisor.migration.sockets import handshakes, urgent
@@ -133,34 +138,25 @@ class Switchover:
         self._interceptor.holds_connection_requests = True
         self._check_size(await self._stream.run(self._tracker.get_written_size))
         self._stale_packet_count = min(self._stale_packet_count, count_incomplete_packets(guest))
-        try:
-            async with asyncio.timeout(_PARK_TIMEOUT_S):
-                await park_guest(guest)
-                self.pause_start_time = time.monotonic()
-        except TimeoutError:
-            detail = f"the guest did not park in {_PARK_TIMEOUT_S} s; its volume may be stalled"
-            raise NotTransferableError(detail) from None
+        await self._park_guest()
+        self.pause_start_time = time.monotonic()
         guest.inbound.drain()
         guest.inbound.hold()
         guest.volume.hold()
-        await guest.inbound.wait_for_arrivals()
-        await self._complete_fragmented_packets()
-        self._fragments.check_reassembly()
-        guest.receive_buffers.restore()  # The checkpoint records their sizes.
-        await self._read_connections_without_descriptor()
+        async with self._limit_pause():
+            await guest.inbound.wait_for_arrivals()
+            await self._complete_fragmented_packets()
+            self._fragments.check_reassembly()
+            guest.receive_buffers.restore()  # The checkpoint records their sizes.
+            await self._read_connections_without_descriptor()
         guest.outbound.drain()
         guest.outbound.hold()
 
     async def transfer_state(self, before_checkpoint: Callable[[], None]) -> None:
         """Send the rest, and return once the destination could start the guest."""
-        deadline = self.pause_start_time + PAUSE_TIMEOUT_S
-        try:
-            async with asyncio.timeout(deadline - time.monotonic()):
-                await self._guest.volume.disconnect()  # The storage may admit one writer.
-                await self._stream.run(lambda: self._send_checkpoint(deadline, before_checkpoint))
-        except TimeoutError:
-            detail = f"over {PAUSE_TIMEOUT_S} s, with {self._connection_count} TCP connections"
-            raise TimeoutError(f"the switchover took {detail}") from None
+        async with self._limit_pause() as deadline:
+            await self._guest.volume.disconnect()  # The storage may admit one writer.
+            await self._stream.run(lambda: self._send_checkpoint(deadline, before_checkpoint))
 
     def list_first_packets(self) -> list[bytes]:
         """Return the packets that the destination must inject ahead of the held ones."""
@@ -176,6 +172,30 @@ class Switchover:
         await self._orphans.close()
         if is_staying:
             self._interceptor.stop()
+
+    @contextlib.asynccontextmanager
+    async def _limit_pause(self) -> AsyncIterator[float]:
+        """Yield the pause's deadline, at which the block is cancelled."""
+        deadline = self.pause_start_time + PAUSE_TIMEOUT_S
+        try:
+            async with asyncio.timeout(deadline - time.monotonic()):
+                yield deadline
+        except TimeoutError:
+            detail = f"over {PAUSE_TIMEOUT_S} s, with {self._connection_count} TCP connections"
+            raise TimeoutError(f"the switchover took {detail}") from None
+
+    async def _park_guest(self) -> None:
+        """Wait for a slow volume, but not for a guest that ignores the request."""
+        parking = asyncio.create_task(park_after_volume_requests(self._guest))
+        try:
+            if not (await asyncio.wait([parking], timeout=_PARK_TIMEOUT_S))[0]:
+                if not self._guest.volume.client.pending_bytes:
+                    raise NotTransferableError(f"the guest did not park in {_PARK_TIMEOUT_S} s")
+                self._interceptor.release_connection_requests()
+            await parking
+        finally:
+            parking.cancel()
+        self._interceptor.holds_connection_requests = True
 
     async def _complete_fragmented_packets(self) -> None:
         """Deliver held packets until none is half delivered: a reassembly queue does not move."""
@@ -198,7 +218,7 @@ class Switchover:
             count = count_incomplete_packets(self._guest)
 
     async def _list_connections(self) -> list[tcp_diag.TableEntry]:
-        return await self._stream.run(lambda: tcp_diag.list_sockets(self._guest.pid))
+        return await run_detached(lambda: tcp_diag.list_sockets(self._guest.pid))
 
     async def _find_retry_reason(self, entries: list[tcp_diag.TableEntry]) -> str:
         """Replace the orphans among `entries`, and describe what cannot move yet."""

@@ -74,10 +74,16 @@ class Interceptor:
 
     def stop(self) -> None:
         self._guest.outbound.release()
+        self.release_connection_requests()
+        self._guest.inbound.release()
+
+    def release_connection_requests(self) -> None:
+        """Deliver the held ones, and hold no more. No connection may be isolated."""
+        self.holds_connection_requests = False
         for packet in self.connection_requests:
             self._guest.inbound.inject(packet)
+        self.connection_requests.clear()
         self._spool.discard_packets()
-        self._guest.inbound.release()
 
     def list_sent_segments(self, local: Address, peer: Address) -> list[Segment]:
         """Return what a connection has sent to its peer since `start`."""
