@@ -59,6 +59,7 @@ class Source:
             link, guest, record, self.spool, table.context.service.runtime_directory
         )
         self.resume_allowed = asyncio.Event()  # Once no reboot can start the destination's copy.
+        self.switchover_allowed = asyncio.Event()  # Set unless the copy is ahead of its drain.
         self.decision = Decision(table, record.migration_id)
         self.copied_mib = 0.0
         self.stall_cause = ""  # Why an abort is overdue.
