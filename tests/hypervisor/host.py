@@ -149,7 +149,8 @@ class Host(NodeHarness):
 
     async def call_hypervisor(self, request):
         """Repeat `request` when its connection closes, as the compute agent does."""
-        version = max(1, self.release - 1)
+        is_new = isinstance(request, messages.CopyAhead)
+        version = self.release if is_new else max(1, self.release - 1)
         codec = importlib.import_module(f"hitless_cloud.releases.v{version}.messages").CODEC
         for _ in range(10):
             peer = await connect_unix(f"{self.config.runtime_directory}/{messages.SOCKET_NAME}")

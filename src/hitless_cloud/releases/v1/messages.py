@@ -14,6 +14,7 @@ from hitless.protocol.configuration import Strict
 from hitless_cloud.compat.codec import ABSENT, Codec, Format, Formats
 from hitless_cloud.compat.membership import HostHeartbeat, HostHeartbeatReply
 from hitless_cloud.services import messages as neutral
+from hitless_cloud.services.hypervisor.messages import CopyAhead
 from hitless_cloud.services.messages import GuestReport
 
 _State = Literal["running", "incoming", "departed", "exited"]
@@ -123,6 +124,7 @@ def _decode_routes(state: RouteState) -> neutral.RouteState:
 FORMATS: Formats = {
     neutral.WatchRoutes: Format(WatchRoutes, _encode_watch, _decode_watch),
     neutral.RouteState: Format(RouteState, _encode_routes, _decode_routes),
+    CopyAhead: ABSENT,
     HostHeartbeat: ABSENT,
     HostHeartbeatReply: ABSENT,
     neutral.ReportGuests: Format(ReportGuests, _encode_guests, _decode_guests),

@@ -2,6 +2,7 @@
 
 request  ReportGuests has a field for each kind of report, where version 4 reserves migration IDs
 request  HostHeartbeat is new, and with it the relay of compat/relay.py
+request  CopyAhead is new
 request  WatchRoutes can ask for a page
 reply    RouteState can be a page
 """
@@ -12,8 +13,15 @@ from hitless_cloud.compat.membership import HostHeartbeat, HostHeartbeatReply
 from hitless_cloud.releases.v2.messages import pack_routes, unpack_routes
 from hitless_cloud.releases.v4 import messages as previous
 from hitless_cloud.services import messages as neutral
+from hitless_cloud.services.hypervisor.messages import CopyAhead
 
-_OWN_WIRE_TYPES = (neutral.ReportGuests, neutral.WatchRoutes, HostHeartbeat, HostHeartbeatReply)
+_OWN_WIRE_TYPES = (
+    neutral.ReportGuests,
+    neutral.WatchRoutes,
+    HostHeartbeat,
+    HostHeartbeatReply,
+    CopyAhead,
+)
 
 
 class RouteState(Strict, frozen=True):

@@ -88,6 +88,13 @@ class LocalRuntime:
     async def advance_migration(self, spec: GuestSpec) -> None:
         await self._migrations.advance(spec)
 
+    async def copy_ahead(self, spec: GuestSpec) -> None:
+        is_copying = spec.migration is not None and spec.migration.phase == "copying"
+        if is_copying:
+            await self._migrations.copy_ahead(spec)
+        else:
+            await self.advance_migration(spec)
+
     def get_reports(self) -> tuple[GuestReport, ...]:
         reports = (
             GuestReport(

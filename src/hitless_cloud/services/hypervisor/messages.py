@@ -40,6 +40,17 @@ class AdvanceMigration(Request[Acknowledgement], frozen=True):
     guest: GuestSpec
 
 
+class CopyAhead(Request[Acknowledgement], frozen=True):
+    """Like `AdvanceMigration`, but a copy that this starts idles after its first round.
+
+    `AdvanceMigration` in the phase "copying" lets it switch over, and "aborting" drops it. A guest
+    that cannot be copied ahead starts its copy only then.
+    """
+
+    reply_type = Acknowledgement
+    guest: GuestSpec
+
+
 class GuestList(Strict, frozen=True):
     revision: int  # Meaningful on one connection only.
     guests: tuple[GuestReport, ...]
@@ -52,4 +63,4 @@ class WatchGuests(Request[GuestList], frozen=True):
     after_revision: int
 
 
-HYPERVISOR_REQUESTS = (StartGuest, DeleteGuest, AdvanceMigration, WatchGuests)
+HYPERVISOR_REQUESTS = (StartGuest, DeleteGuest, AdvanceMigration, CopyAhead, WatchGuests)

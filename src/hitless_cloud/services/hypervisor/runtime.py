@@ -31,7 +31,7 @@ class RuntimeContext:
 
 
 class GuestRuntime(Protocol):
-    """Runs the guests of one host. The three requests are idempotent."""
+    """Runs the guests of one host. The four requests are idempotent."""
 
     async def start_guest(self, spec: GuestSpec) -> None: ...
 
@@ -41,6 +41,8 @@ class GuestRuntime(Protocol):
     def has_guest(self, guest_id: str) -> bool: ...
 
     async def advance_migration(self, spec: GuestSpec) -> None: ...
+
+    async def copy_ahead(self, spec: GuestSpec) -> None: ...
 
     def get_reports(self) -> tuple[GuestReport, ...]: ...
 

@@ -26,6 +26,7 @@ from hitless_cloud.services.hypervisor.logs import move_logging_to_thread
 from hitless_cloud.services.hypervisor.messages import (
     SOCKET_NAME,
     AdvanceMigration,
+    CopyAhead,
     DeleteGuest,
     GuestList,
     StartGuest,
@@ -177,6 +178,7 @@ class HypervisorService(AgentBase):
             StartGuest: self._start_guest,
             DeleteGuest: self._delete_guest,
             AdvanceMigration: self._advance_migration,
+            CopyAhead: self._copy_ahead,
             WatchGuests: self._watch_guests,
         }
         self.context.descriptors.store(LISTENER_KEY, b"", [self._get_socket().fileno()])
@@ -217,6 +219,11 @@ class HypervisorService(AgentBase):
     async def _advance_migration(self, peer: Peer, request: AdvanceMigration) -> Acknowledgement:
         async with self._admit_request(peer, request.guest.guest_id):
             await self._runtime.advance_migration(request.guest)
+        return Acknowledgement()
+
+    async def _copy_ahead(self, peer: Peer, request: CopyAhead) -> Acknowledgement:
+        async with self._admit_request(peer, request.guest.guest_id):
+            await self._runtime.copy_ahead(request.guest)
         return Acknowledgement()
 
     async def _watch_guests(self, peer: Peer, request: WatchGuests) -> GuestList:

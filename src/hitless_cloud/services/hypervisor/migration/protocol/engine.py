@@ -55,7 +55,7 @@ class MigrationEngine:
         self._tasks = TaskSet()
         self._monitor_task: asyncio.Task[None] | None = None
 
-    async def advance(self, spec: GuestSpec) -> None:
+    async def advance(self, spec: GuestSpec, *, is_ahead: bool = False) -> None:
         """Act on `spec.migration.phase`. Phases may be repeated or skipped."""
         if (migration := spec.migration) is None:
             raise ValueError(f"guest {spec.guest_id} has no migration")
@@ -69,8 +69,15 @@ class MigrationEngine:
         await self._finish_earlier_migration(spec.guest_id, migration, is_source)
         if is_source:
             await self._advance_source(spec.guest_id, migration)
+            if not is_ahead and (source := self._sources.get(spec.guest_id)) is not None:
+                source.switchover_allowed.set()
         else:
             await self._advance_destination(spec, migration)
+
+    async def copy_ahead(self, spec: GuestSpec) -> None:
+        """Start a copy that idles until `advance` is called, if it takes copy processes."""
+        if self._uses_copy_processes(spec):
+            await self.advance(spec, is_ahead=True)
 
     def get_reports(self) -> Iterable[GuestReport]:
         """Return the outcomes of migrations whose guest this host has lost, as in a reboot."""

@@ -95,6 +95,8 @@ class ProcessMethod:
                 spec.link_mib_per_s,
                 source.report_progress,
             )
+            if not source.switchover_allowed.is_set():
+                await precopy.idle_until(source.switchover_allowed)
             precopy.throttle.ratio, precopy.cache_size = throttle_ratio, int(plan.cache_mib * MIB)
             await self._copy_and_switch(source, tracker, stream, precopy, max_ratio)
 
