@@ -288,3 +288,16 @@ async def test_only_a_released_writer_notifies_in_its_transaction(
             await connection.execute("SELECT advance_revisions('{host}', NULL)")
 
     assert await wait_until(lambda: payloads) == expected_payloads
+
+
+async def test_driver_learns_which_migration_has_ended(cloud, moves, create_driver):
+    await run_schema_file(cloud, 5, "expand_revisions")
+    driver = await create_driver(1)
+    assert await driver.wait_for_change(10) is None  # It may have missed any before it listened.
+    assert await driver.reserve(moves, cordon=None, owner="")
+    assert await driver.wait_for_change(10) == set()
+
+    await driver.cancel_migration("a")
+
+    assert await driver.wait_for_change(10) == {"a"}
+    assert [item.state for item in await driver.get_migrations(["a", "unknown"])] == ["aborted"]
