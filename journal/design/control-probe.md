@@ -68,3 +68,5 @@ The control changes no result. A shared finding fails the run, and a finding abo
 - After a pause, open drains went on for longer than the 60 s that the lab waits. Records that were listed before the process
   table was final then gave 48 false findings of A2. That case is now missing evidence, and only in a paused run.
 - "A rule is shown as applied, but has no effect" also came from a lost probe of an opened port. That is now a timing finding. A closed port that answers stays one about data.
+- Likewise 114 ports seemed closed at the end of a run, on guests whose pings were lost too. Only then is that a timing finding.
+- Attributing 6.5 million lost pings took 5 minutes, and the whole check now 1.5: each link's stalls have prefix sums, and the link that explained the last loss is tried first.

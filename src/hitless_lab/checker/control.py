@@ -1,11 +1,13 @@
 """Says which timing findings the control probe shared. It never excuses one."""
 
 import bisect
+import functools
+import itertools
 import random
 from collections import defaultdict
-from collections.abc import Iterator
 
-from hitless_lab.checker.findings import Delay, Finding
+from hitless_lab.checker.findings import Delay, Finding, ProbePath
+from hitless_lab.checker.history import ControlRecord
 from hitless_lab.checker.limits import MAX_HANDOFF_PAUSE_S, PING_TIMEOUT_S
 from hitless_lab.checker.timeline import Interval, Timeline, get_lifetime, merge_intervals
 from hitless_lab.report import ControlFigures
@@ -17,28 +19,35 @@ _LOSS_MARGIN_S = PING_TIMEOUT_S / 2
 _TRIAL_COUNT, _TRIAL_PAUSE_S = 1000, 0.25
 
 
-def _measure_overlap(intervals: list[Interval], start: float, end: float) -> float:
-    """`intervals` are sorted and disjoint."""
-    first = bisect.bisect(intervals, start, key=lambda item: item.end)
-    last = bisect.bisect(intervals, end, first, key=lambda item: item.start)
-    return sum(min(item.end, end) - max(item.start, start) for item in intervals[first:last])
+class _Intervals:
+    def __init__(self, intervals: list[tuple[float, float]]) -> None:
+        merged = merge_intervals(map(Interval._make, intervals))
+        self._starts, self._ends = [x.start for x in merged], [x.end for x in merged]
+        self._totals_s = [0, *itertools.accumulate(x.end - x.start for x in merged)]
+
+    def measure_overlap(self, start: float, end: float) -> float:
+        first, last = bisect.bisect(self._ends, start), bisect.bisect(self._starts, end)
+        if first >= last:
+            return 0
+        outside_s = max(start - self._starts[first], 0) + max(self._ends[last - 1] - end, 0)
+        return self._totals_s[last] - self._totals_s[first] - outside_s
 
 
 class _Probe:
     """One CPU or one link."""
 
-    def __init__(self, stalls: list[tuple[float, float]], losses: list[tuple[float, float]]):
-        self.outages = merge_intervals(map(Interval._make, stalls + losses))
-        self.losses = merge_intervals(map(Interval._make, losses))
+    def __init__(self, record: ControlRecord) -> None:
+        self._outages = _Intervals(record.stalls + record.losses)
+        self._losses = _Intervals(record.losses)
 
     def shares_delay(self, delay: Delay) -> bool:
         """Whether the delay would have kept its limit without this probe's outage."""
-        if delay.is_loss and _measure_overlap(
-            self.losses, delay.start - _LOSS_MARGIN_S, delay.end - _LOSS_MARGIN_S
-        ):
-            return True
-        required_s = max(delay.duration_s - delay.limit_s, MIN_SHARED_RATIO * delay.duration_s)
-        return _measure_overlap(self.outages, delay.start, delay.end) >= required_s
+        start, end, duration_s, limit_s, *_ = delay
+        required_s = max(duration_s - limit_s, MIN_SHARED_RATIO * duration_s)
+        return self._outages.measure_overlap(start, end) >= required_s or (
+            delay.is_loss
+            and self._losses.measure_overlap(start - _LOSS_MARGIN_S, end - _LOSS_MARGIN_S) > 0
+        )
 
 
 class ControlAnalysis:
@@ -48,8 +57,8 @@ class ControlAnalysis:
         self._probes: dict[tuple[int, int], list[_Probe]] = defaultdict(list)
         for record in timeline.history.control_records:
             if record.stalls or record.losses:
-                probe = _Probe(record.stalls, record.losses)
-                self._probes[record.source, record.target].append(probe)
+                self._probes[record.source, record.target].append(_Probe(record))
+        self._list_path_probes = functools.cache(self._find_path_probes)
         self._role_machines: dict[str, set[int]] = defaultdict(set)
         for node, role in timeline.run.roles.items():
             self._role_machines[role].add(timeline.run.machines.get(node, 0))
@@ -80,28 +89,36 @@ class ControlAnalysis:
         )
 
     def _is_delay_shared(self, guest_id: str, delay: Delay) -> bool:
-        return any(
-            probe.shares_delay(delay)
-            for pair in self._list_machine_pairs(guest_id, delay)
-            for probe in self._probes.get(pair, ())
+        hosts, evidence = (
+            self._find_host_machines(guest_id, delay),
+            self._timeline.evidence.get(guest_id),
         )
+        if delay.peer_id:
+            hosts |= self._find_host_machines(delay.peer_id, delay)
+        prober = evidence.machine if evidence and not delay.peer_id else None
+        probes = self._list_path_probes(delay.path, frozenset(hosts), prober)
+        for index, probe in enumerate(probes):
+            if probe.shares_delay(delay):
+                # One link explains millions of lost pings, so it is tried first next time.
+                probes.insert(0, probes.pop(index))
+                return True
+        return False
 
-    def _list_machine_pairs(self, guest_id: str, delay: Delay) -> Iterator[tuple[int, int]]:
-        """Yield the CPUs and the links that the delayed probe can have passed."""
-        if delay.path == "api":
-            sources = servers = targets = self._role_machines["control"] | {0}
+    def _find_path_probes(
+        self, path: ProbePath, hosts: frozenset[int], prober: int | None
+    ) -> list[_Probe]:
+        """Return those of the CPUs and the links that a delayed probe can have passed."""
+        machines = self._role_machines
+        if path == "api":
+            sources = servers = targets = machines["control"] | {0}
         else:
-            sources = servers = self._find_host_machines(guest_id, delay)
-            targets = set() if delay.path == "host" else self._role_machines["network"]
-            if delay.peer_id:
-                sources = servers = servers | self._find_host_machines(delay.peer_id, delay)
-            elif evidence := self._timeline.evidence.get(guest_id):
-                sources = sources | {evidence.machine}
-            if delay.path == "disk":
-                servers = servers | self._role_machines["storage"]
-                targets = targets | self._role_machines["storage"]
-        yield from ((machine, machine) for machine in servers)
-        yield from ((a, b) for a in sources for b in targets if a != b)
+            storage = machines["storage"] if path == "disk" else set()
+            sources = {*hosts} if prober is None else {*hosts, prober}
+            servers = storage | hosts
+            targets = set() if path == "host" else machines["network"] | storage
+        pairs = [(machine, machine) for machine in servers]
+        pairs += [(a, b) for a in sources for b in targets if a != b]
+        return [probe for pair in pairs for probe in self._probes.get(pair, ())]
 
     def _find_host_machines(self, guest_id: str, delay: Delay) -> set[int]:
         return {

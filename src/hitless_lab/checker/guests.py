@@ -110,7 +110,7 @@ def _compare_read(name: str, read: Exchange, expected: int) -> str:
     return "" if read.value == expected else f"{name} holds write {read.value}, not {expected}"
 
 
-def _find_lost_pings(evidence: GuestEvidence) -> Iterator[Delay]:
+def find_lost_pings(evidence: GuestEvidence) -> Iterator[Delay]:
     times, round_trips = evidence.get_pings()
     if not times or 0 <= min(round_trips) <= max(round_trips) <= PING_TIMEOUT_S:
         return
@@ -127,7 +127,7 @@ def _find_losses(
 ) -> Iterator[tuple[float, int, Delay, bool]]:
     """Yield the time, count and delay of lost pings, and whether a fault excuses them."""
     windows = faults.get_network_windows(guest_id)
-    for delay in _find_lost_pings(evidence):
+    for delay in find_lost_pings(evidence):
         yield delay.start, 1, delay, overlaps_any(windows, delay.start, delay.start)
     for previous, sample in zip(evidence.statuses, evidence.statuses[1:], strict=False):
         if (count := sample.peer_lost_count - previous.peer_lost_count) > 0:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from hitless_lab.checker.faults import FaultModel
 from hitless_lab.checker.findings import Delay, Finding, describe_missed_deadline
+from hitless_lab.checker.guests import find_lost_pings
 from hitless_lab.checker.history import format_rule, format_translation
 from hitless_lab.checker.limits import MAX_RULE_DELAY_S, PING_TIMEOUT_S, TOGGLED_PORTS
 from hitless_lab.checker.timeline import Timeline, get_lifetime, overlaps_any
@@ -33,7 +34,10 @@ def check_rules(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         if not _is_isolated(timeline, faults, guest_id, evidence.stopped_at - 1, end):
             state = "open" if evidence.raw_port_open else "closed"
             detail = f"a port of guest {guest_id} is {state}, against its acknowledged rules"
-            yield Finding("G8", end, detail, guest_id)
+            # If its pings went unanswered too, the probes of the port may only have been lost.
+            losses = () if evidence.raw_port_open else find_lost_pings(evidence)
+            delays = tuple(item for item in losses if item.end > timeline.run.load_stopped)
+            yield Finding("G8", end, detail, guest_id, delays=delays)
 
 
 def _check_changes(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:

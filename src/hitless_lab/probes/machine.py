@@ -77,7 +77,9 @@ class MachineSampler:
                 _read_pressure_s("io"),
             )
             if description.machines:
-                trunk = _read_interfaces(supervisor_pid)[TRUNK]
+                if not (trunk := _read_interfaces(supervisor_pid).get(TRUNK)):
+                    await asyncio.sleep(_STOLEN_INTERVAL_S)  # A node's links went during the read.
+                    continue
                 sample.received_bytes, sample.received_packets = trunk[:2]
                 sample.sent_bytes, sample.sent_packets = trunk[8:10]
                 # The trunk's packets queue on the machine's own interfaces.
