@@ -17,5 +17,12 @@ reservations and fencing. Only four things differ between hypervisors: listing, 
 
 ## Limits
 
-Nothing was run against a real hypervisor. Each running migration costs two processes a second, and each reservation, start and end rewrites
+The tests use a mock hypervisor. `deploy/libvirt/guests` checked that the contract fits a real one: two daemons of libvirt 9.0 in their own mount
+and UTS namespaces, with TLS and idle guests of 256 MiB. An upgrade emptied both hosts in four migrations. A migration outlived its start
+command and a change of leader, another was cancelled, and a name conflict aborted one with libvirt's message. The first cancellation came too
+late, since a guest of zero pages migrates at once; the second run filled 12 MB. At a limit of 1 MiB/s, four connections sent 12.6 MiB in 5 s.
+
+Writing it showed that a busy guest's `copied_mib` grows forever, so the planner's timeout never ends its migration. Hence `max_copy_ratio`.
+
+Each running migration costs two processes a second, and each reservation, start and end rewrites
 one document with the last 200 migrations. A command that stays running and answers many requests would remove the first cost.
