@@ -12,6 +12,7 @@ import time
 import uuid
 from typing import NamedTuple
 
+import msgspec
 import uvloop
 
 from hitless.rpc.tls import create_anonymous_context
@@ -31,6 +32,18 @@ class Sample(NamedTuple):
     error: str
 
 
+class ListedServer(msgspec.Struct):
+    id: str
+    revision: int
+
+
+class Page(msgspec.Struct):
+    items: list[ListedServer]
+
+
+_page_decoder = msgspec.json.Decoder(Page)
+
+
 class ApiLoad:
     def __init__(self, lab, servers):
         self.samples = []
@@ -39,6 +52,9 @@ class ApiLoad:
         self._tokens = {tenant.tenant_id: tenant.token for tenant in lab.tenants}
         self._weights = list(itertools.accumulate(1 / (rank + 1) for rank in range(len(servers))))
         self._revisions = {}
+        self._tenants, self._ids_by_tenant = dict(servers), collections.defaultdict(list)
+        for server_id, tenant in servers:
+            self._ids_by_tenant[tenant].append(server_id)
 
     async def send_load(self, share, stopped):
         scenario, tasks = self._lab.scenario, set()
@@ -68,12 +84,15 @@ class ApiLoad:
     async def _run_operation(self, kind):
         [(server_id, tenant)] = random.choices(self._servers, cum_weights=self._weights)
         if kind == "list":
-            await self._send_request(tenant, "GET", "")
+            await self._check_first_page(tenant)
         elif kind == "start":
             server = json.loads(await self._send_request(tenant, "POST", "", b'{"memory_mib":2}'))
-            while server["status"] != "running":
+            server_id = server["id"]
+            while server["status"] in ("pending", "starting"):
                 await asyncio.sleep(0.05)
-                server = json.loads(await self._send_request(tenant, "GET", f"/{server['id']}"))
+                server = json.loads(await self._send_request(tenant, "GET", f"/{server_id}"))
+            if (server["id"], server["status"], server["memory_mib"]) != (server_id, "running", 2):
+                raise ValueError(f"expected {server_id} running with memory_mib=2: {server}")
         else:
             method, body = ("GET", b"") if kind == "get" else ("PATCH", b'{"label":"a=b"}')
             minimum = self._revisions.get(server_id, 1) + bool(body)
@@ -81,6 +100,17 @@ class ApiLoad:
             if server["id"] != server_id or server["revision"] < minimum:
                 raise ValueError(f"expected {server_id} with revision >= {minimum}: {server}")
             self._revisions[server_id] = max(server["revision"], self._revisions.get(server_id, 1))
+
+    async def _check_first_page(self, tenant):
+        """It has each initial server of `tenant` up to its last ID, and none of another tenant."""
+        known = {key: self._revisions.get(key, 1) for key in self._ids_by_tenant[tenant]}
+        body = await self._send_request(tenant, "GET", "")
+        revisions = {item.id: item.revision for item in _page_decoder.decode(body).items}
+        last_id = max(revisions, default="g")  # Above every UUID.
+        stale_ids = [key for key in known if key <= last_id and revisions.get(key, 0) < known[key]]
+        foreign_ids = [key for key in revisions if self._tenants.get(key, tenant) != tenant]
+        if stale_ids or foreign_ids or list(revisions) != sorted(revisions):
+            raise ValueError(f"page of {tenant}: {stale_ids=}, {foreign_ids=}, or out of order")
 
     async def _send_request(self, tenant, method, suffix, body=b""):
         headers = f"Authorization: Bearer {self._tokens[tenant]}\r\n"
