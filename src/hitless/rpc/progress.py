@@ -45,6 +45,8 @@ class TransferProgress:
     def _check_output(self, previous_acked_bytes: int | None) -> None:
         self._is_watching_output = False
         with contextlib.suppress(OSError, RuntimeError):  # The socket is closed.
+            if self._transport.is_closing():
+                return
             if (connection := self._transport.get_extra_info("socket")) is None:
                 return
             info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)

@@ -224,14 +224,18 @@ async def _receive_body(request: Request, max_bytes: int) -> bytes:
 async def _receive_bundle(request: Request) -> Buffer:
     """Spool the body to a temporary file, for as long as it keeps arriving."""
     declared_bytes = int(request.headers.get("content-length", 0))
-    with tempfile.TemporaryFile() as file:
-        extend_request_timeout(request.scope, UPLOAD_IDLE_TIMEOUT_S)
-        async for chunk in request.stream():
-            if max(declared_bytes, file.tell() + len(chunk)) > MAX_BUNDLE_BYTES:
-                raise RequestError("invalid_request", f"the body exceeds {MAX_BUNDLE_BYTES} bytes")
-            await asyncio.to_thread(file.write, chunk)
-            extend_request_timeout(request.scope, UPLOAD_IDLE_TIMEOUT_S)
-        return map_file(file)
+    extend_request_timeout(request.scope, UPLOAD_IDLE_TIMEOUT_S)
+    try:
+        with tempfile.TemporaryFile() as file:
+            async for chunk in request.stream():
+                if max(declared_bytes, file.tell() + len(chunk)) > MAX_BUNDLE_BYTES:
+                    message = f"the body exceeds {MAX_BUNDLE_BYTES} bytes"
+                    raise RequestError("invalid_request", message)
+                await asyncio.to_thread(file.write, chunk)
+                extend_request_timeout(request.scope, UPLOAD_IDLE_TIMEOUT_S)
+            return map_file(file)
+    except OSError as error:
+        raise RefusedError(f"cannot store the upload in the temporary directory: {error}") from None
 
 
 async def _read_body(request: Request, body_type: Any) -> Any:
