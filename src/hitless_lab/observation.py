@@ -105,7 +105,11 @@ class Observation:
         self._settings: dict[Shard, dict[str, ProbeSetting]] = {}
         self._settings_selected = Signal()
         scenario = description.scenario
-        self._selector = ProbeSelector(scenario.probes.fast_interval_ms / 1000, scenario.seed)
+        self._selector = ProbeSelector(
+            scenario.probes.fast_interval_ms / 1000,
+            scenario.seed,
+            scenario.probes.waiting_interval_ms,
+        )
         self._selector.coarse_ids = {g.guest_id for g in description.guests if g.plan.coarse_probes}
         self._selection_changed = asyncio.Event()
         self._tls = issue_observer_certificate(description)

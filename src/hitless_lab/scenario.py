@@ -269,6 +269,8 @@ class Churn(Strict, frozen=True):
 class Probes(Strict, frozen=True):
     fast_interval_ms: Positive = 10  # For the guests of a host in maintenance.
     peer_interval_ms: Positive = 10  # Of the fast pings from another guest.
+    # For guests that wait for their migration: only pings from outside, at this interval.
+    waiting_interval_ms: Positive | None = None
     ping_interval_s: Positive = 1
     echo_interval_s: Positive = 1  # On each connection.
 

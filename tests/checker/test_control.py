@@ -16,6 +16,7 @@ from hitless_lab.report import format_report
 from hitless_lab.scenario import convert_scenario
 from tests.checker.histories import (
     SCENARIO,
+    add_call,
     add_exchange,
     create_history,
     edit_pings,
@@ -134,3 +135,12 @@ def test_migration_after_the_final_listing_is_missing_evidence(final_state, list
     report = build_report(history)
     assert any(item.promise == "A2" for item in report.violations) == is_violation
     assert any("still migrated" in reason for reason in report.invalid_reasons) != is_violation
+
+
+@pytest.mark.parametrize(("deleted_at", "is_violation"), [(25.9, False), (26.1, True)])
+def test_destination_may_start_after_a_delete_ended_the_source(deleted_at, is_violation):
+    history = create_history()
+    history.processes[-1].started, history.processes[-1].exited = 26.2, 26.5
+    add_call(history, "delete", deleted_at, deleted_at + 0.01, server_id="b")
+    details = [item.detail for item in build_report(history).violations]
+    assert any("without a migration" in detail for detail in details) == is_violation

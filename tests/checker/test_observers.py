@@ -10,8 +10,9 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from hitless.orchestrator.driver import Move
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.plan import PlanStep
+from hitless.orchestrator.model.plan import NodePlan, PlanStep
 from hitless.rpc.peer import Frame, FrameKind
 from hitless_cloud.releases.build import CODE_ARCHIVE, collect_bundle_files
 from hitless_cloud.releases.v2.messages import CODEC
@@ -169,6 +170,21 @@ def test_fast_probes_of_a_dense_host_begin_further_ahead():
 
     assert all(settings[f"dense-{index}"].from_peer for index in range(125))
     assert [host for host in hosts[:4] if settings[f"sparse-{host}"].from_peer] == ["host-0"]
+
+
+def test_waiting_interval_leaves_migrating_guests_their_fast_probes():
+    selector = ProbeSelector(0.01, seed=1, waiting_interval_ms=100)
+    selector.update_guests({"waiting": ["host-0"], "migrating": ["host-0"]})
+    plan = replace(create_plan(), nodes=(NodePlan("host-0", "host", "reboot", True),))
+    move = Move("migration", "migrating", "host-0", "host-1")
+    selector.apply_event(records.OperationStarted(plan, 0))
+    selector.apply_event(records.MaintenanceStarted("host-0", "host", "reboot"))
+    selector.apply_event(records.MigrationStarted(move, 8))
+
+    settings = selector.compute_settings(0)
+
+    assert (settings["waiting"].interval_s, settings["waiting"].from_peer) == (0.1, False)
+    assert (settings["migrating"].interval_s, settings["migrating"].from_peer) == (0.01, True)
 
 
 def test_host_keeps_its_probes_between_its_announcement_and_its_maintenance():

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import math
 import os
 from collections.abc import Iterator
 
@@ -22,6 +23,8 @@ _DISK_KINDS = (ExchangeKind.WRITE_BLOCK, ExchangeKind.READ_BLOCK)
 
 def check_executions(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """G1."""
+    calls = timeline.history.calls
+    delete_times = {call.server_id: call.scheduled for call in calls if call.kind == "delete"}
     for guest_id, evidence in timeline.evidence.items():
         if len(evidence.nonces) > 1:
             changed = sorted(evidence.nonces.values())[1]
@@ -42,6 +45,9 @@ def check_executions(timeline: Timeline, faults: FaultModel) -> Iterator[Finding
             # A QEMU handoff replaces the process; a migration's destination starts first.
             in_place = earlier.node == later.node and timeline.run.scenario.guests.runtime != "qemu"
             replaced = get_lifetime(earlier).end
+            # A delete can end the source just before the destination's idle process starts.
+            if not in_place and later.exited and replaced > delete_times.get(guest_id, math.inf):
+                continue
             if (in_place or later.started > replaced) and replaced > (evidence.first_reply_at or 0):
                 detail = f"guest {guest_id} changed from PID {earlier.pid} to {later.pid}"
                 yield Finding("G1", replaced, f"{detail} without a migration", guest_id)

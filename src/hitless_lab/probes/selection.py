@@ -37,7 +37,9 @@ LINGER_S = 0.1  # Covers the end of a migration or of a network node's maintenan
 
 
 class ProbeSelector:
-    def __init__(self, fast_interval_s: float, seed: int) -> None:
+    def __init__(
+        self, fast_interval_s: float, seed: int, waiting_interval_ms: float | None = None
+    ) -> None:
         self.hosts_by_guest: dict[str, dict[str, list[str]]] = {}  # And then by machine.
         self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
         self.feed_faults: dict[str, Fault] = {}  # That may delay the announcements, by ID.
@@ -46,6 +48,9 @@ class ProbeSelector:
         self._random = random.Random(f"aim-{seed}")
         self._imminent_setting = ProbeSetting(fast_interval_s, from_peer=True, disk_reads=True)
         self._slow_interval_s = max(fast_interval_s, SAMPLING_INTERVAL_S)
+        self._waiting_setting = ProbeSetting(self._slow_interval_s, from_peer=True)
+        if waiting_interval_ms:
+            self._waiting_setting = ProbeSetting(waiting_interval_ms / 1000)
         self._lookahead_setting = ProbeSetting(
             max(fast_interval_s, LOOKAHEAD_INTERVAL_S), is_coarse=True
         )
@@ -157,7 +162,13 @@ class ProbeSelector:
         for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
             guest_ids = sorted(self._guests_by_host.get(host, ()))
             if host in self._rebooting_nodes:
-                settings |= dict.fromkeys(guest_ids, steady_setting)
+                waiting_setting = self._waiting_setting
+                for guest_id in guest_ids:  # The network sample keeps its faster probes.
+                    if (
+                        settings.get(guest_id, waiting_setting).interval_s
+                        >= waiting_setting.interval_s
+                    ):
+                        settings[guest_id] = waiting_setting
             else:
                 coarse_ids = self.coarse_ids.intersection(guest_ids)
                 settings = dict.fromkeys(coarse_ids, self._lookahead_setting) | settings
