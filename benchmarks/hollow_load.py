@@ -167,6 +167,7 @@ def summarize_samples(samples, start, end):
         if values := sorted(item.duration_s for item in samples if item.kind == kind):
             indexes = (len(values) // 2, len(values) * 99 // 100, -1)
             summary[f"{kind}_ms"] = "/".join(f"{values[index] * 1000:.0f}" for index in indexes)
+    retry_durations_s = [item.duration_s for item in samples if item.kind == "retry"]
     retries = collections.Counter(item.error for item in samples if item.kind == "retry")
     errors = collections.Counter(s.error for s in samples if s.error and s.kind != "retry")
     slow_counts = collections.Counter(
@@ -175,6 +176,7 @@ def summarize_samples(samples, start, end):
         if item.kind == "get" and item.duration_s > SLOW_READ_S
     )
     return summary | {
+        "slowest_failed_attempt_ms": round(max(retry_durations_s, default=0) * 1000),
         "count": len(samples) - retries.total(),
         "error_count": errors.total(),
         "errors": dict(errors.most_common(3)),

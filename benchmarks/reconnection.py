@@ -1,9 +1,9 @@
-"""Measures three conductor processes with 1,600 real member links: idle, switched and killed.
+"""Measures three conductors with the real links of many hosts: idle, switched and killed.
 
-    python -m benchmarks.reconnection [--conductor-cpus COUNT]
+    python -m benchmarks.reconnection [--hosts 400] [--release 5] [--no-sessions] [--processes 1]
 
-The links of 400 hosts run in four processes, and PostgreSQL has no standbys. So the figures show
-what the conductors cost, and leave out the members' wake-ups and the latency of quorum commits.
+The hosts run in a few processes, and PostgreSQL has no standbys. So the figures show what the
+conductors cost, and leave out the members' wake-ups and the latency of quorum commits.
 """
 
 import argparse
@@ -12,8 +12,10 @@ import gc
 import multiprocessing
 import os
 import socket
+import tempfile
 import time
 import uuid
+from multiprocessing import reduction
 from pathlib import Path
 
 import uvloop
@@ -22,64 +24,93 @@ from benchmarks.database_setup import create_control_plane
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.protocol.supervised import configure_process
 from hitless.rpc.tls import create_context
+from hitless_cloud.compat.heartbeat_session import HeartbeatSession
 from hitless_cloud.compat.link import ConductorLink
 from hitless_cloud.compat.membership import NodeDescription, Registration
+from hitless_cloud.compat.relay import get_relay_path
 from hitless_cloud.releases.build import get_initial_schema
-from hitless_cloud.releases.v1.messages import CODEC
+from hitless_cloud.services.conductor import workers
 from hitless_cloud.services.conductor.closing import COUNTER_KEY
 from hitless_cloud.services.conductor.service import Conductor
 from hitless_cloud.services.messages import WatchHost, WatchPorts
 from hitless_cloud.services.service import LISTENER_KEY
+from tests.support.control_plane import import_release
 
-HOST_COUNT = 400
 MEMBER_PROCESS_COUNT = 4
-WATCHES_BY_COMPONENT = {
+WATCHES_BY_COMPONENT = {  # The relay comes first.
     "compute_agent": WatchHost,
     "network_agent": WatchPorts,
     "storage_agent": None,
     "hypervisor": None,
 }
-MEMBER_COUNT = HOST_COUNT * len(WATCHES_BY_COMPONENT)
 IDLE_DURATION_S = 10
-RECONNECT_TIMEOUT_S = 60
+RECONNECT_TIMEOUT_S = 120
+UNREACHABLE_SQL = "SELECT count(DISTINCT node) FROM member_status WHERE NOT reachable"
 PROCESSES = multiprocessing.get_context("spawn")
 
 
-async def run_conductor(node, config_path, listener, commands):
+async def run_conductor(options, node, config_path, descriptors, commands):
+    workers.MEMBERS_PER_PROCESS = 1
+    workers.compute_max_process_count = lambda: options.processes
     incarnation = f"{node}:{uuid.uuid4().hex}"
-    context = ServiceContext(node, "conductor", "1", incarnation, config_path, "", "", None)
-    conductor = Conductor(context, CODEC)
+    context = ServiceContext(node, "conductor", "", incarnation, config_path, "", "", None)
+    has_sessions = options.release >= 5 and not options.no_sessions
+    codec = import_release(options.release, "messages").CODEC
+    conductor = Conductor(context, codec, HeartbeatSession if has_sessions else None)
     await conductor.prepare()
     gc.freeze()
     commands.send("prepared")
     await asyncio.to_thread(commands.recv)
-    descriptors = {LISTENER_KEY: listener.fileno(), COUNTER_KEY: os.eventfd(0, os.EFD_NONBLOCK)}
-    await conductor.start({key: StoredEntry(b"", (item,)) for key, item in descriptors.items()})
+    await conductor.start({key: StoredEntry(b"", [item.detach()]) for key, item in descriptors})
     commands.send("started")
     await asyncio.to_thread(commands.recv)
     await conductor.stop()
     os._exit(0)
 
 
-async def run_members(addresses, tls_by_host):
-    async def run_member(host, tls_context, component, watch):
-        description = NodeDescription(host, "host", "127.0.0.1:1")
-        registration = Registration(description, component, f"{host}:{component}", 1, False)
-        link = ConductorLink(addresses, tls_context, registration, CODEC)
-        link.start()
-        await link.register(sole=True)
-        revision = -1
-        while watch:
-            revision = (await link.call(watch(revision))).revision
-        await asyncio.Event().wait()
+async def run_members(release, addresses, tls_by_host, directory, oldest_reply_time):
+    """Keep `oldest_reply_time` at the earliest of the connections' last heartbeat replies."""
+    codec, connected_links = import_release(release, "messages").CODEC, []
 
-    gc.disable()  # No real member shares its heap with 399 others.
+    async def watch_state(link, watch):
+        revision = -1
+        while True:
+            revision = (await link.call(watch(revision))).revision
+
+    async def start_host(host, tls_context):
+        description = NodeDescription(host, "host", "127.0.0.1:1")
+        Path(directory, host).mkdir()
+        path, client_path = get_relay_path(description, codec, f"{directory}/{host}"), None
+        for component, watch in WATCHES_BY_COMPONENT.items():
+            registration = Registration(
+                description, component, f"{host}:{component}", release, False
+            )
+            link = ConductorLink(addresses, tls_context, registration, codec, client_path)
+            link.start()
+            await link.register(sole=True)
+            all_links.append(link)
+            if client_path is None:
+                connected_links.append(link)
+                if client_path := path:
+                    with socket.create_server(path, family=socket.AF_UNIX) as listener:
+                        await link.serve_relay(listener)
+            if watch:
+                tasks.create_task(watch_state(link, watch))
+
+    gc.disable()  # No real member shares its heap with hundreds of others.
+    all_links = []
     async with asyncio.TaskGroup() as tasks:
+        starts = []
         for host, tls in tls_by_host.items():
-            tls_context = create_context(tls, server_side=False)
-            for component, watch in WATCHES_BY_COMPONENT.items():
-                tasks.create_task(run_member(host, tls_context, component, watch))
-            await asyncio.sleep(0.02)
+            starts.append(
+                tasks.create_task(start_host(host, create_context(tls, server_side=False)))
+            )
+            await asyncio.sleep(0.01)
+        await asyncio.gather(*starts)
+        while True:
+            max_age_s = max(link.get_heartbeat_age_s() for link in connected_links)
+            oldest_reply_time.value = time.monotonic() - max_age_s
+            await asyncio.sleep(0.05)
 
 
 def run_process(cpus, function, *arguments):
@@ -94,21 +125,31 @@ def start_process(cpus, function, *arguments):
     return process
 
 
-def read_cpu_s(processes):
-    fields = [Path(f"/proc/{process.pid}/stat").read_text().split() for process in processes]
-    return sum(int(item[13]) + int(item[14]) for item in fields) / os.sysconf("SC_CLK_TCK")
+def read_cpu_s(pids):
+    """Include the processes' children."""
+    ticks = 0
+    for pid in pids:
+        for item in (pid, *Path(f"/proc/{pid}/task/{pid}/children").read_text().split()):
+            fields = Path(f"/proc/{item}/stat").read_text().rpartition(")")[2].split()
+            ticks += sum(map(int, fields[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 class ControlNode:
-    def __init__(self, cloud, name, cpus):
-        self.name, self._cpus = name, cpus
+    def __init__(self, cloud, options, name, cpus):
+        self.name, self._options, self._cpus = name, options, cpus
         self._config_path = cloud.write_config(name)
         self.listener = socket.create_server(("127.0.0.1", 0), backlog=socket.SOMAXCONN)
+        self._counter = os.eventfd(0, os.EFD_NONBLOCK)
         self.serving = None
 
     def prepare_successor(self):
         self._successor_commands, remote = PROCESSES.Pipe()
-        arguments = (self.name, str(self._config_path), self.listener, remote)
+        descriptors = [
+            (LISTENER_KEY, reduction.DupFd(self.listener.fileno())),
+            (COUNTER_KEY, reduction.DupFd(self._counter)),
+        ]
+        arguments = (self._options, self.name, str(self._config_path), descriptors, remote)
         self.successor = start_process(self._cpus, run_conductor, *arguments)
         self._successor_commands.recv()
 
@@ -121,77 +162,81 @@ class ControlNode:
         self.serving, self._commands = self.successor, self._successor_commands
 
 
-async def wait_for_heartbeats(database):
-    """Return the time until every member has a new heartbeat, and the oldest heartbeat's age."""
-    sql = """SELECT count(*) FILTER (WHERE received_at > $1),
-        coalesce(extract(epoch FROM now() - min(received_at)), 0) FROM heartbeats
-        WHERE incarnation LIKE 'host-%'"""
-    [(since,)] = await database.fetch("SELECT now()")
-    started_at, max_age_s = time.monotonic(), 0
-    while time.monotonic() < started_at + RECONNECT_TIMEOUT_S:
-        [(member_count, age_s)] = await database.fetch(sql, since)
-        max_age_s = max(max_age_s, age_s)
-        if member_count == MEMBER_COUNT:
-            return f"{time.monotonic() - started_at:.2f} s, oldest heartbeat {max_age_s:.1f} s"
-        await asyncio.sleep(0.05)
-    raise TimeoutError(f"{member_count} of {MEMBER_COUNT} members in {RECONNECT_TIMEOUT_S} s")
+async def wait_for_replies(database, oldest_reply_times):
+    """Return the time until every connection has had a reply, and the most unreachable hosts."""
+    started_at, unreachable_count = time.monotonic(), 0
+    async with asyncio.timeout(RECONNECT_TIMEOUT_S):
+        while min(item.value for item in oldest_reply_times) < started_at:
+            unreachable_count = max(unreachable_count, await database.fetch_value(UNREACHABLE_SQL))
+            await asyncio.sleep(0.1)
+    return f"{time.monotonic() - started_at:.1f} s, {unreachable_count} hosts unreachable"
 
 
-async def measure_conductors(cloud, conductor_cpu_count):
-    cpus = sorted(os.sched_getaffinity(0))
-    nodes = [ControlNode(cloud, f"control-{i}", cpus[:conductor_cpu_count]) for i in range(3)]
+def switch_conductors(nodes):
+    """Return the duration, without that of the successors' preparation."""
     for node in nodes:
         node.prepare_successor()
+    started_at = time.monotonic()
+    for node in nodes:
         node.switch()
+    return time.monotonic() - started_at
+
+
+async def measure_conductors(cloud, options, directory):
+    cpus, database = sorted(os.sched_getaffinity(0)), cloud.database
+    nodes = [ControlNode(cloud, options, f"control-{index}", cpus) for index in range(3)]
+    switch_conductors(nodes)
     addresses = {node.name: f"127.0.0.1:{node.listener.getsockname()[1]}" for node in nodes}
-    names = [f"host-{index}" for index in range(HOST_COUNT)]
-    members = []
-    for index in range(MEMBER_PROCESS_COUNT):
+    names = [f"host-{index}" for index in range(options.hosts)]
+    members, reply_times = [], [PROCESSES.RawValue("d", 0) for _ in range(MEMBER_PROCESS_COUNT)]
+    for index, reply_time in enumerate(reply_times):
         tls = {
-            name: cloud.issue_certificate(name, "host")
-            for name in names[index::MEMBER_PROCESS_COUNT]
+            name: cloud.issue_certificate(name, "host") for name in names[index :: len(reply_times)]
         }
-        members.append(start_process(cpus[-MEMBER_PROCESS_COUNT:], run_members, addresses, tls))
-    await wait_for_heartbeats(cloud.database)
+        arguments = (options.release, addresses, tls, directory, reply_time)
+        members.append(start_process(cpus, run_members, *arguments))
+    await wait_for_replies(database, reply_times)
 
-    groups = {"conductors": [node.serving for node in nodes], "members": members}
-    started_cpu_s = {name: read_cpu_s(processes) for name, processes in groups.items()}
-    await asyncio.sleep(IDLE_DURATION_S)
-    for name, processes in groups.items():
-        cpu_s = read_cpu_s(processes) - started_cpu_s[name]
-        print(f"idle {name}: {cpu_s / IDLE_DURATION_S:.3f} cores", flush=True)
-
-    for node in nodes:
-        node.prepare_successor()
-    started_at, member_cpu_s = time.monotonic(), read_cpu_s(members)
-    conductor_cpu_s = read_cpu_s([node.successor for node in nodes])
-    for node in nodes:
-        node.switch()
-    print(f"switching three conductors: {time.monotonic() - started_at:.2f} s", flush=True)
-    print(f"then a heartbeat of every member: {await wait_for_heartbeats(cloud.database)}")
-    conductor_cpu_s = read_cpu_s([node.serving for node in nodes]) - conductor_cpu_s
-    member_cpu_s = read_cpu_s(members) - member_cpu_s
-    print(f"CPU until then: successors {conductor_cpu_s:.2f} s, members {member_cpu_s:.2f} s")
+    print(f"switching three conductors: {switch_conductors(nodes):.1f} s", flush=True)
+    print(f"then a reply on every connection: {await wait_for_replies(database, reply_times)}")
 
     await asyncio.sleep(3)
+    backend_pid = await database.fetch_value("SELECT pg_backend_pid()")
+    postmaster_pid = Path(f"/proc/{backend_pid}/stat").read_text().rpartition(")")[2].split()[1]
+    groups = {
+        "conductors": [node.serving.pid for node in nodes],
+        "database": [postmaster_pid],
+        "members": [process.pid for process in members],
+    }
+    started_cpu_s = {name: read_cpu_s(pids) for name, pids in groups.items()}
+    await asyncio.sleep(IDLE_DURATION_S)
+    for name, pids in groups.items():
+        print(
+            f"idle {name}: {(read_cpu_s(pids) - started_cpu_s[name]) / IDLE_DURATION_S:.2f} cores"
+        )
+
     nodes[0].listener.close()
     nodes[0].serving.kill()
     nodes[0].serving.join()
-    print(f"one conductor killed: {await wait_for_heartbeats(cloud.database)}", flush=True)
+    print(f"one conductor killed: {await wait_for_replies(database, reply_times)}", flush=True)
 
 
-async def run_benchmark(conductor_cpu_count):
+async def run_benchmark(options):
     async with create_control_plane() as cloud:
         async with cloud.database.transaction(timeout_s=30) as connection:
-            await connection.execute(get_initial_schema(1))
-        try:
-            await measure_conductors(cloud, conductor_cpu_count)
-        finally:
-            for process in PROCESSES.active_children():
-                process.kill()
+            await connection.execute(get_initial_schema(options.release))
+        with tempfile.TemporaryDirectory() as directory:
+            try:
+                await measure_conductors(cloud, options, directory)
+            finally:
+                for process in PROCESSES.active_children():
+                    process.kill()
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--conductor-cpus", type=int, default=3, help="CPUs that the three share")
-    uvloop.run(run_benchmark(parser.parse_args().conductor_cpus))
+    parser.add_argument("--hosts", type=int, default=400)
+    parser.add_argument("--release", type=int, default=5)
+    parser.add_argument("--no-sessions", action="store_true", help="a row for each heartbeat")
+    parser.add_argument("--processes", type=int, default=1, help="of each conductor")
+    uvloop.run(run_benchmark(parser.parse_args()))
