@@ -282,6 +282,20 @@ def test_pauses_when_the_migrations_of_a_guest_keep_failing():
     run_passing_simulation(scenario)
 
 
+def test_one_resume_covers_the_failures_of_every_drain():
+    when = {"event": "drain_started", "ordinal": 2}
+    fault = {"id": "fail", "when": when, "action": "fail_migrations", "ratio": 1, "duration_s": 60}
+    scenario = build_scenario(
+        12,
+        upgrade={"max_hosts_in_maintenance": 3},
+        guests={"sizes": [{"memory_mib": 8, "count": 12}]},
+        faults=[fault],
+        expected={"required_pauses": ["step_failed"]},
+    )
+    simulation, _ = run_passing_simulation(scenario)
+    assert len(list_records(simulation, records.Resumed)) == 1
+
+
 def test_a_repeated_drain_migrates_each_guest_once():
     """apache/cloudstack#14026. Each new leader repeats the drain."""
     when = {"event": "migration_copied_ratio", "value": 0.5}

@@ -115,6 +115,11 @@ class Migrations:
             del self._drains[host], self._drains_by_priority[drain.priority]
             self._bandwidth.hold_links(drain.priority, ())
 
+    def forget_failures(self) -> None:
+        self._slow_abort_counts.clear()
+        for drain in self._drains.values():
+            drain.failures.clear()
+
     def track(self, move: Move, drained_host: str) -> Transfer:
         self._forget(move.migration_id)
         source, destination = map(self._fleet.hosts.get, (move.source, move.destination))

@@ -215,6 +215,7 @@ class Planner:
     def forget_obstacles(self) -> None:
         self._fleet.refusals = Refusals()
         self._busy_guests.forget_refusals()
+        self._migrations.forget_failures()
         self._refusal_counts.clear()
         self._stall_time, self._needs_trial = None, False
 
