@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import ssl
 
 import pytest
 from starlette.responses import Response
@@ -55,3 +56,20 @@ async def test_certificate_of_another_replica_is_refused(replica):
     assert not (await connection.send_request("GET", "/", {}, b"")).is_success
     assert requests == []
     connection.close()
+
+
+async def test_cancellation_that_coincides_with_the_reply_is_not_lost(monkeypatch):
+    """`asyncio.wait_for` of Python 3.11 loses it, and the probe then outlived its session."""
+    connection = api_connection.ApiConnection(
+        "127.0.0.1:1", "control-0", ssl.create_default_context()
+    )
+    reply = asyncio.get_running_loop().create_future()
+    monkeypatch.setattr(connection, "_exchange", lambda *_: None)
+    monkeypatch.setattr(asyncio, "wrap_future", lambda _: reply)
+    task = asyncio.create_task(connection.send_request("GET", "/", {}, b""))
+    await asyncio.sleep(0)
+    reply.set_result(None)
+    task.cancel()
+    await asyncio.wait([task])
+    connection.close()
+    assert task.cancelled()

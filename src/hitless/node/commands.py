@@ -47,7 +47,8 @@ async def run_exclusive_command(
 async def _wait_for_command(record: CommandRecord) -> None:
     pidfd = open_process(record.pid, record.start_time)
     try:
-        await asyncio.wait_for(wait_for_descriptor(pidfd), record.deadline - time.monotonic())
+        async with asyncio.timeout(record.deadline - time.monotonic()):
+            await wait_for_descriptor(pidfd)
     except TimeoutError:
         os.killpg(record.pid, signal.SIGKILL)
     finally:
@@ -89,7 +90,8 @@ async def run_command(
             return StepOutcome("failed", detail=f"cannot run {command[0]}: {error.strerror}")
         try:
             on_start(process.pid)
-            exit_code = await asyncio.wait_for(process.wait(), timeout_s)
+            async with asyncio.timeout(timeout_s):
+                exit_code = await process.wait()
         except TimeoutError:
             return StepOutcome("failed", detail=f"{command[0]} ran for over {timeout_s:g} s")
         finally:

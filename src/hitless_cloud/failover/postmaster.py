@@ -74,7 +74,8 @@ class Postmaster:
             if timeout_s and self.is_running():
                 self.send_signal(number)
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(wait_for_descriptor(self._descriptor), timeout_s)
+                    async with asyncio.timeout(timeout_s):
+                        await wait_for_descriptor(self._descriptor)
         if self.is_running():
             self.send_signal(signal.SIGSTOP)  # So that it neither forks nor reaps meanwhile.
             for pid in self._list_children():

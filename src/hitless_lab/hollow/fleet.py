@@ -152,7 +152,8 @@ async def _start_shards(
         processes.append((path, process))
     for path, process in processes:
         if process.stdout:
-            line = await asyncio.wait_for(process.stdout.readline(), _SETUP_TIMEOUT_S)
+            async with asyncio.timeout(_SETUP_TIMEOUT_S):
+                line = await process.stdout.readline()
             if line != b"\n":
                 raise LabError(f"the hollow hosts did not start: {line.decode()}; see {path}.log")
 

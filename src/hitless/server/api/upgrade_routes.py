@@ -48,7 +48,8 @@ async def confirm_status(call: Call, status: Status) -> Status:
     """Wait until the journal has what `status` reports, and add the forecast."""
     recorder = call.term.orchestrator.environment.recorder
     try:
-        await asyncio.wait_for(recorder.commit(), _COMMIT_TIMEOUT_S)  # Report only what is durable.
+        async with asyncio.timeout(_COMMIT_TIMEOUT_S):
+            await recorder.commit()  # Report only what is durable.
     except TimeoutError:
         cause = recorder.outage_cause or "the commit is in progress"
         raise ConnectionError(f"the journal is not writable: {cause}") from None

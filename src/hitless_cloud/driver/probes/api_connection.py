@@ -41,7 +41,8 @@ class ApiConnection:
         """A request that fails or times out is an unsuccessful reply."""
         future = self._executor.submit(self._exchange, method, path, headers, body)
         try:
-            return await asyncio.wait_for(asyncio.wrap_future(future), REQUEST_TIMEOUT_S)
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
+                return await asyncio.wrap_future(future)
         except TimeoutError:
             return ApiReply(False, b"", REQUEST_TIMEOUT_S)
 
