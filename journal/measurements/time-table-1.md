@@ -80,7 +80,7 @@ cause is a network node's machine with 37% stolen, which their checks pass; that
    0.1 to 0.9 s of the link, which several share. The best 15 s had 30 migrations a second. 9,433 completed and 70 aborted; 1.12 times the drained memory moved.
 3. **The last nine had more work, and one slow link.** They are all of rack 18, whose hosts are the largest and have the most guests. They started after 480 s, so
    the rack had nine in maintenance at once while 31 slots were empty. Every guest of a host in maintenance gets fast probes, and those filled the rack's tunnel: the
-   control stalled for 325 s there. So the length of this tail is the lab's doing, and its place at the end is the plan's.
+   control stalled for 325 s there. So the length of this tail is at least partly the lab's doing ([the second table](time-table-2.md) had fewer probes, and that link stalled again), and its place at the end is the plan's.
 4. One guest's third failed migration paused the operation until a `resume`.
 
 ## What to do about it

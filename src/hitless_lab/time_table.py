@@ -4,7 +4,7 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
-from hitless.cli.formatting import format_table
+from hitless.cli.formatting import format_count, format_table
 from hitless.cli.timing_view import format_timing
 from hitless.orchestrator.model.timing import Timing
 from hitless.protocol.escaping import escape_controls
@@ -39,7 +39,8 @@ def format_time_table(report: Report) -> str:
 
 def _describe_run(report: Report, timing: Timing) -> Iterator[str]:
     machine_count, cpu_count = len(report.machines), sum(m.cpu_count for m in report.machines)
-    hardware = "simulated" if report.simulated else f"{machine_count} machines, {cpu_count} CPUs"
+    hardware = f"{format_count(machine_count, 'machine')}, {format_count(cpu_count, 'CPU')}"
+    hardware = "simulated" if report.simulated else hardware
     yield f"{report.scenario}: {report.host_count} hosts, {report.guest_count} guests; {hardware}"
     yield f"{report.result}, {report.final_state} after {timing.duration_s:.1f} s"
     if (bound_s := report.lower_bound_s) and report.final_state != "paused":

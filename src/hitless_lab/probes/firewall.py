@@ -7,7 +7,8 @@ import time
 from collections.abc import Iterator, Sequence
 
 from hitless_lab.checker.history import InstalledRules, format_rule, format_translation
-from hitless_lab.description import LabNode
+from hitless_lab.description import LabError, LabNode
+from hitless_lab.launcher.commands import run_program
 
 MAX_CONCURRENT_LISTINGS = 8
 _ADDRESS = r"\d+\.\d+\.\d+\.\d+"
@@ -84,16 +85,10 @@ async def read_installed_rules(nodes: Sequence[LabNode]) -> list[InstalledRules]
                 f"--net={node.network_namespace}",
                 f"--mount={node.init_directory}/ns/mnt",
             )
-            process = await asyncio.create_subprocess_exec(
-                "nsenter",
-                *namespaces,
-                "nft",
-                "-n",
-                "list",
-                "ruleset",
-                stdout=asyncio.subprocess.PIPE,
-            )
-            listing, _ = await process.communicate()
-        return InstalledRules(node.name, sorted(set(parse_listing(listing.decode()))), listed_at)
+            try:
+                listing = await run_program("nsenter", *namespaces, "nft", "-n", "list", "ruleset")
+            except LabError:  # The checker reports the rules that it then lacks.
+                listing = ""
+        return InstalledRules(node.name, sorted(set(parse_listing(listing))), listed_at)
 
     return await asyncio.gather(*(read_node(n) for n in nodes if n.network_namespace.exists()))

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import os
+import re
 import time
 from pathlib import Path
 
@@ -22,6 +23,7 @@ _SAMPLE_INTERVAL_S = 0.5
 _MIN_PROGRAM_INTERVAL_S = 2.0
 _MAX_PROGRAM_CPU_RATIO = 0.02
 _PROCESSES_PER_CHUNK = 50
+_LAB_COMMAND = re.compile(rb"\0hitless_lab\.|hitless\0lab\0")
 
 
 def _read_interfaces(pid: int | None) -> dict[str, list[int]]:
@@ -122,6 +124,7 @@ class MachineSampler:
         return name, tick_count - previous_count
 
     def _name_program(self, pid: int) -> str:
+        """Return a node's component, "lab" for the lab's own processes, or ""."""
         if (process := self._table.describe_process(pid)) is not None:
-            return process.component or "other processes of nodes"
-        return "lab" if b"lab" in Path(f"/proc/{pid}/cmdline").read_bytes() else ""
+            return process.component
+        return "lab" if _LAB_COMMAND.search(Path(f"/proc/{pid}/cmdline").read_bytes()) else ""
