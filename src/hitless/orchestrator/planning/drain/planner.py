@@ -26,13 +26,14 @@ from hitless.orchestrator.planning.drain.links import get_path_rate
 from hitless.orchestrator.planning.drain.migrations import Drain, Migrations, Transfer
 from hitless.orchestrator.planning.drain.rebalance import plan_rebalance
 from hitless.orchestrator.planning.drain.refusals import Refusals
+from hitless.orchestrator.planning.drain.retries import DrainRetries
 from hitless.orchestrator.planning.drain.search import search_drain
 from hitless.orchestrator.planning.drain.selection import HostSelector
 from hitless.orchestrator.planning.drain.speeds import Speeds
 from hitless.placement.model import Host
 from hitless.rpc.tasks import run_concurrently, wait_for_event
 
-MAX_FAILURE_COUNT = 3  # Of one guest's migrations, before the operation pauses.
+MAX_FAILURE_COUNT = 3  # Of one guest's migrations, before its host is set aside.
 _MAX_RESERVE_ATTEMPT_COUNT = 5  # A create may take the memory between a plan and its reservation.
 # A race with a create changes the plan, so this many refusals of one plan have another cause.
 _MAX_UNEXPLAINED_REFUSAL_COUNT = 3
@@ -53,6 +54,7 @@ class Planner:
         self._migrations = Migrations(context, self._fleet, self._busy_guests)
         self._early_starts = EarlyStarts(self._fleet)
         self._selector = HostSelector(context, self._fleet, self._busy_guests, self._early_starts)
+        self._retries = DrainRetries()
         self._refresh_lock = asyncio.Lock()
         self._unreachable_members: list[Member] = []
         self._stall_time: float | None = None  # Since when only busy guests are left to move.
@@ -101,7 +103,13 @@ class Planner:
         await self._synchronize(None if is_idle else "")
         overdue = self._migrations.list_overdue_transfers()
         blocking = [item for item in overdue if candidates.keys() & _list_hosts(item)]
-        if stuck_hosts := {name for item in blocking for name in _list_hosts(item)}:
+        now = asyncio.get_running_loop().time()
+        waiting_hosts = candidates.keys() & self._retries.list_waiting_hosts(now)
+        failures = [
+            b for name, b in self._retries.get_exhausted_hosts().items() if name in candidates
+        ]
+        stuck_hosts = {name for item in blocking for name in _list_hosts(item)}
+        if stuck_hosts := stuck_hosts | waiting_hosts | {item.subject for item in failures}:
             candidates = {name: candidates[name] for name in candidates if name not in stuck_hosts}
         self._selector.update(candidates)
         backlog_mib = self._migrations.backlog_mib
@@ -112,7 +120,7 @@ class Planner:
         result = await self._selector.search_all_hosts(candidates)
         if isinstance(result, str):
             return result
-        if self._fleet.refusals.drop_preferences():
+        if self._fleet.refusals.drop_preferences() or waiting_hosts:
             return None
         now = asyncio.get_running_loop().time()
         self._needs_trial |= self._fleet.refusals.expire_in_pause(
@@ -134,7 +142,7 @@ class Planner:
         if absent_members:
             detail = "its host's memory is needed for a drain"
             blockers = [*_describe_members(absent_members, detail), *result.guests]
-        if blockers := [*blockers, *self._describe_overdue(blocking)]:
+        if blockers := [*blockers, *failures, *self._describe_overdue(blocking)]:
             raise BlockedError(*blockers)
         return None
 
@@ -216,6 +224,7 @@ class Planner:
         self._fleet.refusals = Refusals()
         self._busy_guests.forget_refusals()
         self._migrations.forget_failures()
+        self._retries.forget_failures()
         self._refusal_counts.clear()
         self._stall_time, self._needs_trial = None, False
 
@@ -427,9 +436,15 @@ class Planner:
                     return [Blocker("member_unreachable", host, "an operator removed it")]
                 if source is None or not (list_guests(source, scope) or source.incoming):
                     self._stall_time = None
+                    if drain.completed_count:
+                        self._retries.add_completion(host)
                     self._early_starts.waiting_hosts.discard(host)
                     return []
-                _check_failures(drain)
+                if failure := _find_repeated_failure(drain):
+                    is_upgrade = self._context.owner == UPGRADE_OWNER
+                    if not (is_upgrade and self._retries.add_failure(failure, loop.time())):
+                        raise BlockedError(failure)
+                    return [failure]
                 blockers = await self._reserve_remaining(source, scope, drain)
                 migrations.admit(host)
                 if drain.completed_count > completed_count or not blockers:
@@ -576,7 +591,7 @@ async def _wait_for_change(drain: Drain, timeout_s: float = _POLL_INTERVAL_S) ->
     drain.changed.clear()
 
 
-def _check_failures(drain: Drain) -> None:
+def _find_repeated_failure(drain: Drain) -> Blocker | None:
     counts = collections.Counter(failure.move.guest_id for failure in drain.failures)
     for failure in reversed(drain.failures):
         move = failure.move
@@ -585,4 +600,5 @@ def _check_failures(drain: Drain) -> None:
                 f"migrating guest {move.guest_id} from {move.source} failed {MAX_FAILURE_COUNT}"
                 f" times, last to {move.destination}: {failure.detail or 'timeout'}"
             )
-            raise BlockedError(Blocker("step_failed", move.source, detail))
+            return Blocker("step_failed", move.source, detail)
+    return None
