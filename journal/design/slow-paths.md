@@ -53,3 +53,17 @@ processes, the lab above takes one attempt at the slow host and one at the healt
 - Samples are not journaled, so a new leader learns them again.
 - A driver that reports no `copied_mib` gives no sample.
 - No fleet of real processes has had a slow rack with this planner yet.
+
+## A guest whose migrations fail
+
+One guest's third failure paused every drain until a `resume`, and that ended full-size drains with real processes. Its host is now set aside and tried
+again after 30, 60 and 120 s. A release that breaks migration must still stop early, so the failure of a leader's first drain, and those of three hosts in a row, pause at once.
+
+With 10% of all attempts failing, on seeds 11 to 13, which were not used before:
+
+| | Pauses that need an operator | Hours |
+|---|---|---|
+| Pause at the third failure; the simulated operator resumes within seconds | At least 2 in each run; 30, 50 and 35 s in all | 3.24, 3.24, 3.24 |
+| Set the host aside | None | 3.26, 3.24, 3.24 |
+
+The count of attempts is not journaled, so a new leader pauses for the first such guest that precedes its first completed drain.

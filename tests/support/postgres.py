@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import os
 import shutil
 import socket
 import subprocess
@@ -18,12 +17,22 @@ PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 
 
 # Ephemeral ports come last, as any client could take one before its server binds it. Each pytest
-# worker has a separate block.
+# process has a separate block, also where several suites run at once.
 _BLOCK_SIZE = 300
-_WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 _LOW, _HIGH = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
 _ALL_PORTS = sorted(range(12_000, 65_536), key=lambda port: _LOW <= port <= _HIGH)
-_BLOCK = _ALL_PORTS[_WORKER_INDEX % 64 * _BLOCK_SIZE :][:_BLOCK_SIZE]
+_BLOCK_LOCK = socket.socket(socket.AF_UNIX)  # Its abstract name lasts as long as this process.
+
+
+def claim_port_block():
+    for start in range(0, len(_ALL_PORTS), _BLOCK_SIZE):
+        with contextlib.suppress(OSError):
+            _BLOCK_LOCK.bind(f"\0hitless-test-ports-{start}")
+            return _ALL_PORTS[start : start + _BLOCK_SIZE]
+    raise OSError("other test processes have claimed every block of ports")
+
+
+_BLOCK = claim_port_block()
 _PORTS = itertools.cycle(_BLOCK)
 
 
