@@ -8,6 +8,7 @@ import pytest
 
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.policy import Policy
+from hitless_lab.simulator.node import SimulatedNode
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 FLEET = {"reboot_required_ranges": [[0, 3]], "reboot_required_roles": ["network"]}
@@ -207,6 +208,25 @@ async def test_no_fleet_wide_step_runs_without_witnesses():
         await cloud.roll_back()
         await asyncio.sleep(120)
         assert (cloud.get_status().state, cloud.world.version.cap) == ("paused", "2")
+
+
+@on_virtual_loop
+async def test_undecodable_header_ends_no_term(monkeypatch):
+    async def load_header(node):
+        if node.name == "host-0":
+            raise msgspec.ValidationError("Invalid enum value 2 - at `$.format_version`")
+        return node.header
+
+    async with Cloud() as cloud:
+        monkeypatch.setattr(SimulatedNode, "load_header", load_header)
+        cloud.leaders.kill()
+        await asyncio.sleep(10)
+        await cloud.apply()
+        status = await cloud.wait_for_state("paused")
+        assert [(item.subject, item.reason) for item in status.blockers] == [
+            ("host-0", "step_failed")
+        ]
+        assert status.epoch == 2
 
 
 @pytest.mark.parametrize("host_count", [20, 200])

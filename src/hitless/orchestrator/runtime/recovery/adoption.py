@@ -163,6 +163,8 @@ class Adoption:
             for node, reboot in undos.items():
                 _submit_reboot(self._recorder, node, reboot)
         for name, progress in rebooting.items():
+            if name in self._state.maintenances:  # Of a job that has started since the restore.
+                continue
             role, rack = survey.nodes[name].role, survey.nodes[name].rack
             self._submit(records.MaintenanceStarted(name, role, "reboot", b"", name in hosts, rack))
             if progress:

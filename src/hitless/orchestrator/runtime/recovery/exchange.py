@@ -6,8 +6,9 @@ import contextlib
 import functools
 import hashlib
 import itertools
+import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Driver
 from hitless.orchestrator.model import records
@@ -20,9 +21,23 @@ from hitless.protocol.headers import FleetHeader, Header, NodeHeader, Position
 from hitless.protocol.node_api import NodeApi, StaleEpochError, UnknownMethodError
 from hitless.rpc.tasks import TaskSet, run_concurrently, wait_for_event
 
+T = TypeVar("T")
 RETRY_INTERVAL_S = 5.0
 _LISTING_INTERVAL_S = 60.0  # For nodes that join.
 _SLOW_WITNESS_TIMEOUT_S = 1.0
+_log = logging.getLogger(__name__)
+
+
+async def _call_isolated(function: Callable[[], Awaitable[T]], subject: str) -> T:
+    """A defect in one node's reply must not end the leader, whose successor would fail too."""
+    try:
+        return await call_with_retry(function, subject, node_retry_s=0)
+    except (BlockedError, StaleEpochError):
+        raise
+    except Exception as error:
+        _log.exception("the exchange of a header with %s failed", subject)
+        detail = f"{type(error).__name__}: {error}"
+        raise BlockedError(Blocker("step_failed", subject, detail)) from None
 
 
 class HeaderExchange:
@@ -191,7 +206,7 @@ class HeaderExchange:
     ) -> tuple[Blocker, ...]:
         """Return the blockers of a failure, after which the node is updated in the background."""
         try:
-            await call_with_retry(lambda: function(node), node, node_retry_s=0)
+            await _call_isolated(lambda: function(node), node)
         except BlockedError as error:
             self._failed_nodes.add(node)
             return error.blockers
@@ -205,7 +220,7 @@ class HeaderExchange:
 
     async def _list_nodes(self) -> None:
         """Every leader has the same order, which is independent of roles and racks."""
-        names = {node.name for node in await call_with_retry(self._driver.list_nodes)}
+        names = {node.name for node in await _call_isolated(self._driver.list_nodes, "cloud")}
         self._names = sorted(names, key=lambda name: hashlib.sha256(name.encode()).digest())
         self._failed_nodes &= names
 
