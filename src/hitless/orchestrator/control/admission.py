@@ -58,11 +58,12 @@ def prestart_successors(builder: DecisionBuilder) -> None:
     """
     if not builder.may_start:
         return
-    operation, policy = builder.operation, builder.operation.policy
+    operation = builder.operation
+    ahead_count, concurrency = operation.policy.get_prepare_limits()
     for backlog in builder.observed.backlogs.values():
-        free_count = policy.prepare_concurrency - backlog.running_prestart_count
+        free_count = concurrency - backlog.running_prestart_count
         uses_canaries = canaries.uses_canaries(operation, backlog.part)
-        for node in itertools.islice(backlog.queue.values(), policy.prepare_ahead_count):
+        for node in itertools.islice(backlog.queue.values(), ahead_count):
             if free_count <= 0:
                 break
             if uses_canaries and not operation.soaks.has_soaked(backlog.part, node.name):
@@ -97,7 +98,9 @@ def admit_next_node(builder: DecisionBuilder, backlog: Backlog) -> None:
         role.runs_guests and free_count <= occupancy.active_count and not backlog.reverted
     )
     if builder.may_start:
-        count = min(_EARLY_BASELINE_COUNT, operation.policy.prepare_ahead_count)
+        policy = operation.policy
+        count = max(_EARLY_BASELINE_COUNT, policy.max_hosts_in_maintenance // 2)
+        count = min(count, policy.get_prepare_limits()[0])
         for name in itertools.islice(backlog.queue, count):
             if name not in backlog.baselined:
                 builder.start(actions.RecordBaseline(name, backlog.part))

@@ -17,7 +17,7 @@ def decide(state: JournalState, observed: Observations, now: Instant) -> Decisio
 
     The result depends only on the arguments, which stay unchanged. It has at most one record, so
     every admission has seen all earlier ones. Its cost depends on the steps, the maintenances and
-    `prepare_ahead_count`, and not on the size of the fleet.
+    the host limit, and not on the size of the fleet.
     """
     operation_decision = _decide_operation(state, observed, now)
     if operation_decision.record or operation_decision.run_change:
