@@ -88,7 +88,25 @@ its migrations in a few calls. Only the count of requests tells the engines apar
 - **Phases** add three entries to a switch. They first added a commit too, because the node's header waited for every submitted entry.
   It now waits for the last entry that an effect can depend on, and a switch waits for one commit again.
 
+## Admission at a high limit
+
+At a limit of 40 only about 9 slots were in use. At most 24 nodes started their successors at once, and a start takes 0.5 s, so no limit could
+admit more than 48 hosts a second. The default is now four starts for each slot, and half a baseline for each. The two were not timed apart.
+
+| Limit 40 | Before | After |
+|---|---|---|
+| Simulated, 2,000 hosts: the hosts' step | 41.4 s | 6.5 s |
+| `benchmarks.scale upgrade --hosts 1000`, 32 cores alone, alternated | 23.7, 20.4, 20.7 s | 18.7, 18.7, 17.1 s |
+| One host's maintenance in those runs | 132, 120, 117 ms | 292, 291, 236 ms |
+| Read p99 in those runs | 79, 27, 26 ms | 36, 38, 36 ms |
+
+The simulator promised far more, since its leader has no CPU limit. The real one is at 0.9 cores, or about 10 ms for each host, so hosts now
+queue inside their maintenance. The next gain is fewer requests for each host.
+
 ## What failed
+
+A failure that names a deferred host was at first dropped, and its action repeated. A step that really needs that host would have repeated forever
+without a pause. Only a failure whose action started before the deferral is dropped.
 
 Only a test with real processes showed that a new leader, adopting the switch of a node without guests, sent the node's header before anything
 had waited for its restarting agent. Every adopted intent is now observed first.

@@ -5,8 +5,9 @@ import collections
 
 import pytest
 
-from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
+from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.loop import run_virtual
 from hitless_lab.simulator.node_api import SimulatedNodeApi
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
@@ -140,3 +141,24 @@ async def test_refused_undo_leaves_the_host_deferred():
             await get_manual(cloud).defer_host("host-5", deferred=False, actor=ACTOR)
         assert cloud.get_status().sequence == status.sequence
         assert cloud.get_status().deferred_hosts == ("host-5",)
+
+
+@on_virtual_loop
+async def test_step_that_needs_a_deferred_host_pauses_with_its_name(monkeypatch):
+    """Only a failure that predates the deferral is repeated without a pause."""
+    blocker = Blocker("member_unreachable", "host-5/hypervisor", "does not acknowledge")
+
+    async def refuse_step(driver, bundle, step):
+        await asyncio.sleep(1)
+        raise BlockedError(blocker)
+
+    monkeypatch.setattr(SimulatedDriver, "advance_schema_step", refuse_step)
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_until(lambda: len(cloud.list_records(records.StepStarted)) == 3)
+        await asyncio.sleep(0.5)
+        await get_manual(cloud).defer_host("host-5", deferred=True, actor=ACTOR)
+        await asyncio.sleep(1)
+        assert cloud.list_records(records.Paused) == []
+        await asyncio.sleep(1)
+        assert cloud.list_records(records.Paused)[0].blockers == (blocker,)

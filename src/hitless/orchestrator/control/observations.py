@@ -63,6 +63,9 @@ class RunObservations:
     # The drain selections that are running, and that a maintenance has ended during.
     outdated_selections: set[Action[Any]] = dataclasses.field(default_factory=set)
     blocking_nodes: set[str] = dataclasses.field(default_factory=set)  # That the pause has named.
+    # By node: the fleet's revision at its deferral or removal, until that is undone.
+    _exemption_revisions: dict[str, int] = dataclasses.field(default_factory=dict)
+    _health_revision: int = 0
 
     def __post_init__(self) -> None:
         self.fleet = FleetCache(self.state, self.operation)
@@ -105,16 +108,20 @@ class RunObservations:
             case records.MaintenanceEnded(node):
                 fleet.invalidate_node(node)
                 if actions.MaintainNode(node) not in self.running:  # It was a job.
+                    if node not in self.state.deferred_hosts:  # It may have rejoined.
+                        self._exemption_revisions.pop(node, None)
                     self._discard_failures()
                     self.discard_checks()
             case records.HostDeferred(node, True):
                 fleet.withdraw_node(node)
                 fleet.statuses.pop(node, None)
-                self._reconsider_node(node)
+                self._exempt_node(node)
             case records.ManualCommand("host remove", node):
                 fleet.remove_node(node)
-                self._reconsider_node(node)
+                self._exempt_node(node)
             case records.HostDeferred(node) | records.RebootPending(node):
+                if node in fleet.nodes and node not in self.state.deferred_hosts:
+                    self._exemption_revisions.pop(node, None)
                 fleet.invalidate_node(node)
                 self._reconsider_node(node)
             case records.PlatformObserved(node):
@@ -141,27 +148,28 @@ class RunObservations:
             case actions.ObserveNodes(revision=int(), nodes=nodes):
                 self.fleet.stale |= dict.fromkeys(nodes, True)
 
-    def record_failure(self, failure: Failure) -> None:
-        if blockers := tuple(filter(self._is_relevant, failure.blockers)):
+    def record_failure(self, failure: Failure, revision: int = 0) -> bool:
+        """Return False if it is outdated. Its action has started at the fleet's `revision`."""
+        if blockers := self._remove_outdated(failure.blockers, revision):
             self.failures.append(Failure(blockers, failure.needs_operator))
+        return bool(blockers)
 
     def record_outcome(
         self, action: Action[Any], outcome: Outcome[Any], blockers: tuple[Blocker, ...] = ()
     ) -> None:
         revision, value = self.running.pop(action), outcome.value
-        is_deferred = action.subject in self.state.deferred_hosts
         self.outcomes[action] = outcome
-        if blockers and not (is_deferred and isinstance(action, actions.MaintainNode)):
-            self.record_failure(Failure(blockers))
-            if not (any(map(self._is_relevant, blockers)) or is_deferred):
-                del self.outcomes[action]  # It succeeds without the nodes that it has named.
+        if isinstance(action, actions.MaintainNode) and action.subject in self.state.deferred_hosts:
+            blockers = ()  # It is repeated, and pauses nothing.
+        if blockers and not self.record_failure(Failure(blockers), revision):
+            del self.outcomes[action]  # The next attempt leaves out the nodes that it has named.
         if action in self.outdated:
             self.outdated.remove(action)
             if value is not None and not isinstance(action, actions.CheckHealth):
                 del self.outcomes[action]
         match action:
             case actions.CheckHealth():
-                self._record_health(outcome)
+                self._record_health(outcome, revision)
             case actions.PrestartSuccessors(part=part):
                 self.backlogs[part].running_prestart_count -= 1
             case actions.StageRole(role=role) if value and self.manifest:
@@ -202,6 +210,11 @@ class RunObservations:
         """The operator or the failure budget has changed what is expected of `node`."""
         self._retry_nodes([node])
         self._discard_failures()
+
+    def _exempt_node(self, node: str) -> None:
+        """What has been found about the deferred or removed `node` pauses nothing."""
+        self._exemption_revisions[node] = self.fleet.revision
+        self._reconsider_node(node)
         self._filter_health()
         failures, self.failures = self.failures, []
         for failure in failures:
@@ -219,12 +232,14 @@ class RunObservations:
                 for node in action.nodes if isinstance(action, actions.ObserveNodes) else ():
                     self.fleet.invalidate_node(node)
 
-    def _is_relevant(self, blocker: Blocker) -> bool:
-        """An action may have started before its unreachable node was deferred or removed."""
-        node, state = get_subject_node(blocker), self.state
-        is_removed = node in state.removed_nodes and node not in self.fleet.nodes
-        is_exempt = node in state.deferred_hosts or (is_removed and node not in state.maintenances)
-        return not (is_exempt and blocker.reason == "member_unreachable")
+    def _remove_outdated(self, blockers: Iterable[Blocker], revision: int) -> tuple[Blocker, ...]:
+        """Omit the unreachable nodes that were deferred or removed after `revision`."""
+        return tuple(
+            item
+            for item in blockers
+            if item.reason != "member_unreachable"
+            or self._exemption_revisions.get(get_subject_node(item), 0) <= revision
+        )
 
     def _record_report(self, action: Action[Any], report: FleetReport, revision: int) -> None:
         fleet, outcome = self.fleet, self.outcomes.get(action)
@@ -249,11 +264,11 @@ class RunObservations:
         """Whether later steps may have relied on the nodes of `part`."""
         return f"role:{part}" in self.operation.finished_steps
 
-    def _record_health(self, outcome: Outcome[Health]) -> None:
+    def _record_health(self, outcome: Outcome[Health], revision: int) -> None:
         previous = self.health
         if previous and previous.started.monotonic_s > outcome.started.monotonic_s:
             return
-        self.health = outcome
+        self.health, self._health_revision = outcome, revision
         for node in outcome.value.suspect_nodes if outcome.value else ():
             if node not in self.fleet.stale and node not in self.fleet.unreachable:
                 self.fleet.invalidate_node(node)
@@ -266,11 +281,8 @@ class RunObservations:
         """A reverted node cannot register, so it stays unreachable until it is switched again."""
         if self.health and (health := self.health.value) and health.blockers:
             reverted = set(filter(self.fleet.runs_earlier_release, health.suspect_nodes))
-            blockers = tuple(
-                item
-                for item in health.blockers
-                if self._is_relevant(item) and get_subject_node(item) not in reverted
-            )
+            current = self._remove_outdated(health.blockers, self._health_revision)
+            blockers = tuple(item for item in current if get_subject_node(item) not in reverted)
             value = dataclasses.replace(health, blockers=blockers)
             self.health = dataclasses.replace(self.health, value=value)
 
