@@ -1,5 +1,7 @@
 # The executor: one recovery path
 
+Its passes have since given way to [one state machine for each node](node-state-machine.md).
+
 ## Problem
 
 The executor must continue after a crash at any point, pause with steps in flight, roll back from any

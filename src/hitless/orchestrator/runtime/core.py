@@ -10,7 +10,7 @@ import msgspec
 from hitless.orchestrator.control.deferrals import list_hosts_to_defer
 from hitless.orchestrator.control.observations import Failure
 from hitless.orchestrator.control.pauses import list_findings, merge_failures
-from hitless.orchestrator.control.reporting import (
+from hitless.orchestrator.control.status_builder import (
     LiveProgress,
     build_status,
 )
@@ -35,15 +35,15 @@ from hitless.orchestrator.planning.replacement import find_replacement_problems,
 from hitless.orchestrator.planning.survey import find_remaining_nodes, find_survey_blockers
 from hitless.orchestrator.runtime.bundles import BundleCatalog, BundleStore
 from hitless.orchestrator.runtime.calls import flatten_blockers
-from hitless.orchestrator.runtime.environment import Environment, ServerChecks
-from hitless.orchestrator.runtime.executor import Executor
-from hitless.orchestrator.runtime.gates import describe_unreachable
-from hitless.orchestrator.runtime.observed import (
+from hitless.orchestrator.runtime.command_guards import (
     Observed,
     get_successor,
     is_pause_observed,
     require_operation,
 )
+from hitless.orchestrator.runtime.environment import Environment, ServerChecks
+from hitless.orchestrator.runtime.executor import Executor
+from hitless.orchestrator.runtime.gates import describe_unreachable
 from hitless.orchestrator.runtime.preflight import find_fleet_blockers, find_unmet_preconditions
 from hitless.orchestrator.runtime.recorder import Recorder, Subscriber
 from hitless.orchestrator.runtime.recovery.supervisor import Recovery

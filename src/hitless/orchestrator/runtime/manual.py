@@ -14,13 +14,13 @@ from hitless.orchestrator.model.errors import NotFoundError, RefusedError
 from hitless.orchestrator.model.status import HostState, HostStatus
 from hitless.orchestrator.planning.manifest_checks import find_component_blockers
 from hitless.orchestrator.runtime.calls import call_with_retry
+from hitless.orchestrator.runtime.command_guards import Observed, require_no_later_opposite
 from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.orchestrator.runtime.gates import check_members
 from hitless.orchestrator.runtime.jobs.effects import (
     find_node,
     get_node_status,
 )
-from hitless.orchestrator.runtime.observed import Observed, require_no_later_opposite
 from hitless.orchestrator.runtime.survey import list_hosts
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeStatus

@@ -21,7 +21,7 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from hitless.linux.files import Buffer, map_file
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model.errors import NotFoundError, RefusedError
-from hitless.orchestrator.runtime.observed import Observed
+from hitless.orchestrator.runtime.command_guards import Observed
 from hitless.protocol.bundle import MAX_BUNDLE_BYTES
 from hitless.protocol.escaping import encode_json
 from hitless.protocol.node_api import StaleEpochError

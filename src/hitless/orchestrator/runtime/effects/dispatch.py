@@ -14,8 +14,8 @@ from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless.orchestrator.runtime.effects import preparation, soaks
 from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
+from hitless.orchestrator.runtime.effects.fleet_reports import FleetReporter
 from hitless.orchestrator.runtime.effects.health import check_health
-from hitless.orchestrator.runtime.effects.reports import FleetReporter
 from hitless.orchestrator.runtime.effects.signals import check_signals
 from hitless.orchestrator.runtime.effects.steps import StepEffects
 from hitless.orchestrator.runtime.environment import Environment
