@@ -146,7 +146,7 @@ class RunObservations:
                 if strategy in DRAIN_SCOPES:
                     self.reserving_hosts.add(name)
             case actions.ObserveNodes(revision=int(), nodes=nodes):
-                self.fleet.stale |= dict.fromkeys(nodes, True)
+                self.fleet.stale |= dict.fromkeys(self.fleet.stale.keys() & nodes, True)
 
     def record_failure(self, failure: Failure, revision: int = 0) -> bool:
         """Return False if it is outdated. Its action has started at the fleet's `revision`."""
