@@ -87,5 +87,6 @@ async def test_deferral_withdraws_a_draining_host(monkeypatch):
         await cloud.wait_until(lambda: cloud.orchestrator.state.migrations)
         await get_manual(cloud).defer_host("host-0", deferred=True, actor=ACTOR)
         await cloud.wait_for_state("paused")
+        await cloud.wait_until(lambda: not cloud.orchestrator.state.maintenances)
         expected = ["cordon", "before_host", "drain", "after_host", "uncordon", "abandoned"]
         assert names["host-0"] == expected
