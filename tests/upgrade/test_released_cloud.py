@@ -31,6 +31,8 @@ from tests.upgrade import released
 
 VERSION = importlib.metadata.version("hitless")
 KEYS = create_release_keys()
+# A leader of this version journals them, and one of 0.2.1 must read that after the rollback.
+COMMANDS_BEFORE_ROLLBACK = ("host drain host-3", "host uncordon host-3", "set --window=4h")
 SCHEMA_SCRIPT = """import sys
 from hitless_cloud.releases.build import get_initial_schema
 sys.stdout.write(get_initial_schema(int(sys.argv[1]), *sys.argv[2:]))"""
@@ -127,16 +129,15 @@ async def assert_handoff_and_migration(lab, operation):
     assert any(isinstance(r, ActionFinished) and r.handoff_pause_ms for r in records)
 
 
-async def replace_daemons_by_hand(lab, node):
-    """Run `hitless self replace` of this checkout on `node`. No service may restart."""
-    await asyncio.to_thread(installations.install_version, node, VERSION)
+async def replace_daemons_by_hand(lab, node, version=VERSION):
+    """Run `hitless self replace` of `version` on `node`. No service may restart."""
     cap = (await lab.client.get_status()).version.cap  # Idle successors may end.
     services = {item for item in list_node_processes(node) if item.release == cap}
     namespaces = (
         f"--{option}={node.init_directory}/ns/{name}"
         for option, name in (("mount", "mnt"), ("pid", "pid"), ("net", "net"))
     )
-    program = installations.MOUNTED_ROOT / VERSION / "bin/hitless"
+    program = installations.MOUNTED_ROOT / version / "bin/hitless"
     async with asyncio.timeout(120):
         await run_program(
             "nsenter", *namespaces, "env", "-i", "PATH=/usr/bin", program, "self", "replace"
@@ -153,8 +154,11 @@ async def test_daemons_and_then_the_cloud_are_upgraded_rolled_back_and_finalized
         assert get_versions(lab) == {released.VERSION, VERSION}
         await resume_until_ready(lab)
         assert get_versions(lab) == {VERSION}
+        for command in COMMANDS_BEFORE_ROLLBACK:
+            await lab.run_command(*command.split())
         await lab.run_command("rollback", "--yes")
         assert get_versions(lab) == {released.VERSION}
+        assert "host drain" in await lab.run_command("history")
         await lab.run_command("apply", f"--to=hitless-{VERSION}", "--soak=0s", "--yes")
         lab.python_path = ""
         await lab.run_command("finalize", "--yes")
@@ -176,9 +180,14 @@ async def test_operation_that_the_released_daemons_paused_is_taken_over(tmp_path
         lab.observation.record_operation("upgrade", released.RELEASE)
         await pause_after_record(lab, released.RELEASE, "0s", MigrationFinished)
         lab.python_path = ""
-        for node in lab.description.get_nodes("control"):
-            await replace_daemons_by_hand(lab, node)
+        control_nodes = lab.description.get_nodes("control")
         others = (*lab.description.get_nodes("network"), *lab.description.get_nodes("host"))
+        for node in (*control_nodes, *others):
+            await asyncio.to_thread(installations.install_version, node, VERSION)
+        for version in (VERSION, released.VERSION, VERSION):  # Each leads the paused operation.
+            for node in control_nodes:
+                await replace_daemons_by_hand(lab, node, version)
+            assert (await lab.client.get_status()).state == "paused"
         await asyncio.gather(*(replace_daemons_by_hand(lab, node) for node in others))
         assert get_versions(lab) == {VERSION}
         await resume_until_ready(lab)
