@@ -25,6 +25,9 @@ bundle of this version beside an older one than 0.2.1, and accepts one of 0.2.1,
 
 ## Wrong guesses
 
+- That the takeover of a paused operation showed that the servers can be replaced one by one. It passed while each server of 0.2.1
+  was exiting at a `PhaseStarted` of format 3, since all were replaced seconds later. The lab now also returns them to 0.2.1. A leader
+  omits that record until the fleet has its ID, and a paused operation does not force the ID while a node has 0.2.1.
 - That only an older node agent refuses the usage query. Simulated and hollow hosts do too, and their soaks paused.
 - That only an older network agent lacks a guest's sets when its flows arrive. Any agent can, for a moment.
 - That a lab's decoder could import one module name from every bundle. The bundles of 0.2.1 have the earlier layout.

@@ -125,6 +125,8 @@ class Recorder:
         version = self.state.max_format_version or JOURNAL_FORMAT_VERSION
         if isinstance(record, records.FormatLimited):
             version = record.version
+        if isinstance(record, INFORMATIONAL_TYPES) and not self.state.recovery.fleet_id:
+            return  # Until the fleet has its ID, a server of hitless 0.2.1 may read the journal.
         if (stored := downgrade_record(record, version)) is None:
             return
         time = self._clock.get_time()

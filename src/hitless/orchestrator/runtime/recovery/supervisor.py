@@ -133,8 +133,9 @@ class Recovery:
 
     async def _prepare_effect(self, node: str | None) -> None:
         """A job repairs one node towards the cloud's release, so it need not wait."""
-        if not self._exchange.is_writable and self._state.get_unfinished_operation():
-            await self.require_recovery_complete()
+        if not self._exchange.is_writable and (operation := self._state.get_unfinished_operation()):
+            # A paused operation only finishes its steps, while servers may be replaced by hand.
+            await self.require_recovery_complete(is_optional=operation.pause is not None)
         if self._exchange.is_writable:
             if self._state.get_unfinished_operation() or node is None:
                 await self._exchange.publish()
