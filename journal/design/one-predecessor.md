@@ -19,7 +19,10 @@ bundle of this version beside an older one than 0.2.1, and accepts one of 0.2.1,
 
 - Two labs start from 0.2.1. One follows the changelog: it pauses, resumes and rolls back the upgrade of the daemons, finalizes it,
   and then takes the cloud to the newest release, back, and forward again. In the other, 0.2.1 pauses an upgrade after its first
-  migration, and this version finishes it. They took 78 to 89 s and 37 to 47 s.
+  migration, and this version finishes it. They take about 90 s and 55 s on 8 CPUs of a shared machine.
+- Two runs of the first lab failed for another cause than the change under test. In one, G1 reported a new PID without a migration. It was
+  not reproduced; by the code, a guest that is deleted as its migration starts can get an idle process on the destination afterwards, which the
+  checker now accepts. In the other, the load average reached 258, and commits stalled for up to 12 s, also while only 0.2.1 ran.
 - The earlier stored files had one record of each type, and no real history. `tests/upgrade/record_stored.py` runs a commit's own
   lab and fixtures, and keeps what they write. Run it for each new release.
 
