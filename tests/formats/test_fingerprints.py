@@ -23,6 +23,7 @@ from hitless.rpc.peer import Frame
 from hitless_cloud.compat import membership
 from hitless_cloud.compat.codec import ABSENT
 from hitless_cloud.releases.build import list_release_numbers
+from hitless_cloud.releases.v1 import checkpoint as first_checkpoint
 from hitless_cloud.services import checks, messages
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.hypervisor import state as hypervisor_state
@@ -32,6 +33,7 @@ from hitless_cloud.services.hypervisor.migration.protocol import record as migra
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
     STREAM_MESSAGES,
     Checkpoint,
+    ExpectSockets,
     ExportSize,
     FallbackAddress,
     FramesHello,
@@ -64,13 +66,16 @@ UNVERSIONED_TYPES = (
     AppliedView,
     hypervisor_state.GuestRecord,
 )
+FIRST_STREAM_MESSAGES = tuple(
+    first_checkpoint.Checkpoint if item is Checkpoint else item for item in STREAM_MESSAGES
+)
 # Formats with a version of their own.
 PRODUCT_TYPES = {
     f"journal {JOURNAL_FORMAT_VERSION}": records.Entry,
     "hitless-migration-udp-flows/1": UdpFlows,
     "hitless-migration-fallback/1": FallbackAddress,
     "hitless-migration-export-size/1": ExportSize,
-    "5 migration stream": tuple[FramesHello, MachineSetup, Checkpoint],
+    "5 migration stream": tuple[FramesHello, MachineSetup, ExpectSockets, Checkpoint],
     "command record 1": CommandRecord,
     "header 1": Header,
     "static guests 1": GuestState,
@@ -134,7 +139,7 @@ def compute_shared_fingerprints():
         ),
         "5 page frames": hash_value([frames.HEADER.format, list(frames.Kind), deltas.LINE_SIZE]),
         "0 migration record": hash_type(migration_record.Record),
-        "0 migration stream": hash_type(tuple[STREAM_MESSAGES]),
+        "0 migration stream": hash_type(tuple[FIRST_STREAM_MESSAGES]),
     }
 
 

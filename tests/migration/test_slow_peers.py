@@ -30,7 +30,7 @@ from hitless_cloud.linux import tcp_diag
 from hitless_cloud.services.hypervisor.migration.protocol.source import Source
 from hitless_cloud.services.hypervisor.migration.protocol.switchover import Switchover
 from hitless_cloud.services.network import udp_flows
-stall = lambda *_: threading.Event().wait()
+stall = lambda *_, **__: threading.Event().wait()
 def fill_default_executor():
     for _ in range(32):
         asyncio.get_running_loop().run_in_executor(None, stall)

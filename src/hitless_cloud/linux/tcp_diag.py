@@ -44,10 +44,11 @@ class SendQueue(NamedTuple):
     information: bytes  # struct tcp_info.
 
 
-def list_sockets(pid: int) -> list[TableEntry]:
+def list_sockets(pid: int, *, includes_idle: bool = True) -> list[TableEntry]:
     """Return the IPv4 connections in the namespace of `pid`, except those in TIME_WAIT.
 
     One that was reset in an accept queue has the state CLOSE, and only its local port is known.
+    An idle one is established, and has a descriptor and empty queues.
     The kernel walks the whole machine's table.
     """
     query = _QUERY.pack(socket.AF_INET, socket.IPPROTO_TCP, 0, _LISTED_STATES)
@@ -58,6 +59,8 @@ def list_sockets(pid: int) -> list[TableEntry]:
     entries, reset_counts = [], collections.Counter[int]()
     for reply in replies:
         state, retry_count, socket_id, *sizes, inode = _REPLY.unpack_from(reply)
+        if not includes_idle and inode and state == TcpState.ESTABLISHED and not any(sizes):
+            continue
         local_port, peer_port, local, peer, _, _ = _SOCKET_ID.unpack(socket_id)
         addresses = (socket.inet_ntoa(local), local_port), (socket.inet_ntoa(peer), peer_port)
         if state == TcpState.LISTEN:

@@ -102,7 +102,9 @@ class ForkServer:
     Its process runs only until `SERVER_LINGER_S` after its last use. Call it in the event loop.
     """
 
-    def __init__(self, codec: Codec) -> None:
+    def __init__(self, codec: Codec, preloaded_module: str = endpoint.__name__) -> None:
+        """`preloaded_module` has the functions that the processes will be asked to call."""
+        self._preloaded_module = preloaded_module
         self._codec = codec
         self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
         self._process_count = 0
@@ -114,7 +116,7 @@ class ForkServer:
             self.stop()
             requests, server_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
             requests.setblocking(False)
-            program = f"import {endpoint.__name__} as module; module.main()"
+            program = f"import {self._preloaded_module}, {endpoint.__name__} as main; main.main()"
             with server_end:
                 command = [sys.executable, "-P", "-c", program, str(os.getpid())]
                 self._server = start_background_process(command, stdin=server_end), requests

@@ -63,7 +63,7 @@ class PageEndpoint:
         """Become stream `index` of `count`, whose destination has accepted `hello`."""
         from hitless_cloud.services.hypervisor.migration.memory import frames
 
-        pacer = Pacer(self._copy_descriptor(link_event), self._report_progress)
+        pacer = Pacer(self.copy_descriptor(link_event), self._report_progress)
         encoder: PageEncoder
         if isinstance(hello, FramesHello):
             keys = (hello.source_key, hello.destination_key)
@@ -71,7 +71,7 @@ class PageEndpoint:
             encoder = frames.FrameEncoder(channel, pacer)
         else:
             encoder = pages.MessageEncoder(self._stream, pacer)
-        self._sender = PageSender(self._copy_descriptor(memory), encoder, pacer, index, count)
+        self._sender = PageSender(self.copy_descriptor(memory), encoder, pacer, index, count)
 
     def send_round(self, page_set: PageSet, options: RoundOptions) -> None:
         self._sender.send_round(page_set, options)
@@ -84,7 +84,7 @@ class PageEndpoint:
         from hitless_cloud.services.hypervisor.migration.memory import frames
 
         channel = frames.RecordChannel(self._connection, *self._keys, STALL_TIMEOUT_S)
-        with socket.socket(fileno=self._copy_descriptor(source)) as connection:
+        with socket.socket(fileno=self.copy_descriptor(source)) as connection:
             frames.send_bytes(channel, connection, self._report_progress)
 
     def receive_bytes(self, hello: FramesHello, output: int) -> object:
@@ -92,7 +92,7 @@ class PageEndpoint:
         from hitless_cloud.services.hypervisor.migration.memory import frames
 
         keys = (hello.destination_key, hello.source_key)
-        with socket.socket(fileno=self._copy_descriptor(output)) as connection:
+        with socket.socket(fileno=self.copy_descriptor(output)) as connection:
             connection.setblocking(True)
             frames.receive_bytes(frames.RecordChannel(self._connection, *keys, 0), connection)
 
@@ -104,7 +104,7 @@ class PageEndpoint:
         """Write pages to the RAM, and return the first request of another kind."""
         from hitless_cloud.services.hypervisor.migration.memory import frames
 
-        memory = self._copy_descriptor(memory)
+        memory = self.copy_descriptor(memory)
         if isinstance(hello, FramesHello):
             keys = (hello.destination_key, hello.source_key)
             frames.receive_frames(frames.RecordChannel(self._connection, *keys, 0), memory)
@@ -114,7 +114,7 @@ class PageEndpoint:
     def refuse(self, detail: str) -> None:
         self._stream.send(Refused(detail))
 
-    def _copy_descriptor(self, descriptor: int) -> int:
+    def copy_descriptor(self, descriptor: int) -> int:
         return libc.pidfd_getfd(self._hypervisor, descriptor)
 
     def _report_progress(self, size: int) -> None:

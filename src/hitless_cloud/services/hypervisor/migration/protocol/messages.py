@@ -35,7 +35,7 @@ from msgspec import Meta
 
 from hitless.protocol.configuration import Strict
 from hitless_cloud.linux.packets import Address
-from hitless_cloud.linux.tcp_repair import Connection
+from hitless_cloud.linux.tcp_repair import Connection, UrgentMark
 
 # ALPN names, for peers of release 4. Unless the handshake selects the first, such a peer omits
 # FallbackAddress, ExportSize, UdpFlows and parts of a socket's state. This release always has them.
@@ -84,10 +84,17 @@ class SocketState(Strict, frozen=True, array_like=True):
     initial_sequence: int | None = None  # Of a TCP socket that is still connecting.
     # By sender. For TCP they are whole packets, which `handshakes.py` describes.
     datagrams: tuple[tuple[Address, bytes], ...] = ()
+    duplicate_of: int | None = None  # An earlier descriptor of the same socket.
+    urgent_mark: UrgentMark | None = None
+    has_fin_before_reset: bool = False
+    pending_error: int | None = None  # Of a UDP socket, as an errno.
+    shutdown: int | None = None  # The argument of a `shutdown` that `connection` does not show.
+    window_clamp: int = 0  # TCP_WINDOW_CLAMP, which the kernel changes too.
 
 
 class Checkpoint(Strict, frozen=True):
     sockets: list[SocketState]
+    connection_batches: tuple[bytes, ...] = ()  # See `sockets/workers.py`.
 
 
 class Forward(Strict, frozen=True):
@@ -142,6 +149,20 @@ class MachineSetup(Strict, frozen=True):
     channel_count: Annotated[int, Meta(ge=1, le=255)]  # Of QEMU's multifd.
 
 
+class ExpectSockets(Strict, frozen=True):
+    """From FRAMES_VERSION on, it announces `Checkpoint.connection_batches` before the pause."""
+
+    count: Annotated[int, Meta(ge=0)]
+
+
 STREAM_MESSAGES = (Hello, Pages, EndRound, Checkpoint, Forward, Accepted, Refused, MachineState)
 # A message's index here is its kind in the frame header: append only.
-MESSAGE_KINDS = (*STREAM_MESSAGES, UdpFlows, FallbackAddress, ExportSize, FramesHello, MachineSetup)
+MESSAGE_KINDS = (
+    *STREAM_MESSAGES,
+    UdpFlows,
+    FallbackAddress,
+    ExportSize,
+    FramesHello,
+    MachineSetup,
+    ExpectSockets,
+)

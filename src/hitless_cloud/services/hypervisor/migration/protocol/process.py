@@ -35,6 +35,7 @@ from hitless_cloud.services.hypervisor.migration.protocol import parking
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
     FRAMES_VERSION,
     Checkpoint,
+    ExpectSockets,
     MigrationError,
 )
 from hitless_cloud.services.hypervisor.migration.protocol.source import Source
@@ -48,6 +49,11 @@ from hitless_cloud.services.hypervisor.migration.protocol.switchover import (
 )
 from hitless_cloud.services.hypervisor.migration.sockets import checkpoint as sockets
 from hitless_cloud.services.hypervisor.migration.sockets.fragments import FragmentWatch
+from hitless_cloud.services.hypervisor.migration.sockets.workers import (
+    MIN_SOCKET_COUNT,
+    SocketWorkers,
+    get_max_socket_count,
+)
 from hitless_cloud.services.messages import GuestSpec, MigrationSpec
 from hitless_cloud.services.retry import repeat_forever
 
@@ -80,7 +86,7 @@ class ProcessMethod:
             stack.callback(tracker.release)
             stream = await source.connect()
             await stream.run(functools.partial(_start_tracking, tracker))
-            await stream.run(functools.partial(sockets.check_socket_count, guest))
+            socket_count = await _count_sockets(stream, guest)
             plan = self._plan_copy(guest, spec.link_mib_per_s, stream.version)
             page_streams = source.link.open_page_streams(
                 guest.spec.guest_id, spec, stream.version, memory, plan.process_count
@@ -97,8 +103,14 @@ class ProcessMethod:
             )
             if not source.switchover_allowed.is_set():
                 await precopy.idle_until(source.switchover_allowed)
+                socket_count = await _count_sockets(stream, guest)
+            workers = stack.enter_context(contextlib.closing(self._create_workers(guest)))
+            if stream.version >= FRAMES_VERSION and socket_count >= MIN_SOCKET_COUNT:
+                workers.start(socket_count)
+                await stream.run(lambda: stream.call(ExpectSockets(socket_count)))
+                await stream.run(workers.wait_until_ready)
             precopy.throttle.ratio, precopy.cache_size = throttle_ratio, int(plan.cache_mib * MIB)
-            await self._copy_and_switch(source, tracker, stream, precopy, max_ratio)
+            await self._copy_and_switch(source, tracker, stream, precopy, workers, max_ratio)
 
     async def _copy_and_switch(
         self,
@@ -106,6 +118,7 @@ class ProcessMethod:
         tracker: WriteTracker,
         stream: Stream,
         precopy: Precopy,
+        workers: SocketWorkers,
         max_ratio: float,
     ) -> None:
         guest = source.guest
@@ -117,7 +130,7 @@ class ProcessMethod:
         deadline = time.monotonic() + TRANSFERABLE_TIMEOUT_S
         fragments = FragmentWatch(guest)
         while retry_reason := await self._attempt_switch(
-            source, tracker, stream, precopy, fragments, max_ratio
+            source, tracker, stream, precopy, fragments, workers, max_ratio
         ):
             _log.info("delaying the switchover of %s: %s", guest.spec.guest_id, retry_reason)
             if time.monotonic() > deadline:
@@ -129,9 +142,13 @@ class ProcessMethod:
     async def receive_guest(self, stream: Stream, guest: Guest) -> None:
         async with asyncio.timeout(_INCOMING_TIMEOUT_S):
             await parking.park_guest(guest)  # It has started, so that takes no time in the pause.
-        await stream.run(functools.partial(_receive_state, stream, guest))
-        async with asyncio.timeout(_INCOMING_TIMEOUT_S):
-            await parking.park_guest(guest)  # It has installed the sockets.
+        with contextlib.closing(self._create_workers(guest)) as workers:
+            receive_state = functools.partial(_receive_state, stream, guest, workers)
+            while (announcement := await stream.run(receive_state)) is not None:
+                workers.start(announcement.count)
+                await stream.run(workers.wait_until_ready)
+            async with asyncio.timeout(_INCOMING_TIMEOUT_S):
+                await parking.park_guest(guest)  # It has installed the sockets.
 
     def open_page_output(self, guest: Guest) -> None:
         return None
@@ -147,6 +164,9 @@ class ProcessMethod:
 
     def close(self) -> None:
         self._monitor.close()
+
+    def _create_workers(self, guest: Guest) -> SocketWorkers:
+        return SocketWorkers(guest, self._table.context.message_codec)
 
     async def _choose_throttle(
         self, guest: Guest, link_mib_per_s: float, max_ratio: float
@@ -202,6 +222,7 @@ class ProcessMethod:
         stream: Stream,
         precopy: Precopy,
         fragments: FragmentWatch,
+        workers: SocketWorkers,
         max_throttle_ratio: float,
     ) -> sockets.NotTransferableError | None:
         """Return None once the guest has departed, or the reason to try again."""
@@ -214,6 +235,7 @@ class ProcessMethod:
             source.spool,
             source.rebuild_log,
             fragments,
+            workers,
         )
         try:
             if await switchover.settle():
@@ -244,8 +266,20 @@ def _start_tracking(tracker: WriteTracker) -> None:
         raise MigrationError("not_migratable", f"cannot track its writes: {error}") from None
 
 
-def _receive_state(stream: Stream, guest: Guest) -> None:
+async def _count_sockets(stream: Stream, guest: Guest) -> int:
+    has_workers = stream.version >= FRAMES_VERSION
+    max_count = get_max_socket_count() if has_workers else sockets.MAX_SOCKET_COUNT
+    return await stream.run(lambda: sockets.check_socket_count(guest, max_count))
+
+
+def _receive_state(stream: Stream, guest: Guest, workers: SocketWorkers) -> ExpectSockets | None:
+    """Accept the last request. Return None once the checkpoint is installed."""
     request = receive_rounds(stream, guest.memory, lambda: guest.state)
+    if isinstance(request, ExpectSockets):
+        return request
     if not isinstance(request, Checkpoint):
         raise ValueError(f"expected Pages or Checkpoint, received {type(request).__name__}")
-    sockets.install_sockets(guest, request.sockets)
+    batches = request.connection_batches
+    later_sockets = workers.restore_connections(batches) if batches else None
+    sockets.install_sockets(guest, request.sockets, later_sockets)
+    return None

@@ -31,6 +31,7 @@ from hitless_cloud.services.hypervisor.migration.sockets.interception import Int
 from hitless_cloud.services.hypervisor.migration.sockets.orphans import Orphans
 from hitless_cloud.services.hypervisor.migration.sockets.rebuild_log import RebuildLog
 from hitless_cloud.services.hypervisor.migration.sockets.socket_restore import is_local_host
+from hitless_cloud.services.hypervisor.migration.sockets.workers import SocketWorkers
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 
 # Of the 500 ms that a guest may be paused, the rest is for the decision and its delivery.
@@ -88,6 +89,7 @@ class Switchover:
         spool: PacketSpool,
         log: RebuildLog,
         fragments: FragmentWatch,
+        workers: SocketWorkers,
     ):
         self.pause_start_time = 0.0
         self._guest = guest
@@ -95,6 +97,7 @@ class Switchover:
         self._stream = stream
         self._precopy = precopy
         self._fragments = fragments
+        self._workers = workers
         self._interceptor = Interceptor(guest, spool)
         self._orphans = Orphans(table, guest, self._interceptor, log)
         self._handshakes = handshakes.Handshakes(table, guest, self._interceptor, log)
@@ -217,8 +220,9 @@ class Switchover:
             self._guest.inbound.drain(1)
             count = count_incomplete_packets(self._guest)
 
-    async def _list_connections(self) -> list[tcp_diag.TableEntry]:
-        return await run_detached(lambda: tcp_diag.list_sockets(self._guest.pid))
+    async def _list_connections(self, *, includes_idle: bool = True) -> list[tcp_diag.TableEntry]:
+        pid = self._guest.pid
+        return await run_detached(lambda: tcp_diag.list_sockets(pid, includes_idle=includes_idle))
 
     async def _find_retry_reason(self, entries: list[tcp_diag.TableEntry]) -> str:
         """Replace the orphans among `entries`, and describe what cannot move yet."""
@@ -247,7 +251,11 @@ class Switchover:
             await self._stream.run(lambda: sockets.open_receive_windows(self._guest, sizes))
 
     async def _read_connections_without_descriptor(self) -> None:
-        entries = await self._list_connections()
+        # A cancellation abandons both, and ends the migration with its workers.
+        entries, self._inodes = await asyncio.gather(
+            self._list_connections(includes_idle=False),
+            run_detached(self._workers.read_socket_inodes),
+        )
         try:
             async with asyncio.timeout(_ORPHAN_TIMEOUT_S):
                 retry_reason = await self._find_retry_reason(entries)
@@ -255,7 +263,6 @@ class Switchover:
             retry_reason = f"closed connections did not send their data in {_ORPHAN_TIMEOUT_S} s"
         if retry_reason:
             raise NotTransferableError(retry_reason)
-        self._inodes = sockets.read_socket_inodes(self._guest)
         urgent.check_urgent_data(self._guest, self._interceptor, entries, self._inodes)
         states = self._orphans.read_finished(entries)
         if pending := handshakes.select_pending(entries):
@@ -276,9 +283,10 @@ class Switchover:
         pages = self._tracker.scan(reset=False)
         self._check_size(pages.data_size)
         with self._precopy.send_last_round(pages):
-            states = sockets.read_sockets(
-                self._guest, self._inodes, self._orphans.replacements, deadline
-            )
+            batches = self._workers.read_connections(self._inodes, deadline)
+            moved = {descriptor for batch in batches for descriptor in batch.descriptors}
+            inodes = {key: inode for key, inode in self._inodes.items() if key not in moved}
+            states = sockets.read_sockets(self._guest, inodes, self._orphans.replacements, deadline)
         states += self._states_without_descriptor
         before_checkpoint()
-        self._stream.call(Checkpoint(states))
+        self._stream.call(Checkpoint(states, tuple(batch.content for batch in batches)))

@@ -13,8 +13,6 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
-import msgspec
-
 from hitless.protocol.guest import (
     MAX_INSTALL_COUNT,
     USERFAULT_DESCRIPTOR,
@@ -39,12 +37,11 @@ from hitless_cloud.services.hypervisor.migration.sockets import (
     socket_restore,
 )
 from hitless_cloud.services.hypervisor.migration.sockets.socket_restore import (
-    Extension,
     is_local_host,
     restore_socket,
 )
 
-MAX_SOCKET_COUNT = 2048  # Each takes about 0.2 ms of the pause, which ends after 350 ms.
+MAX_SOCKET_COUNT = 2048  # In one thread. Each takes about 0.2 ms of the pause of 350 ms.
 MAX_SEGMENT_BYTES = 15_800  # Of a replay. With the kernel's overhead it just fills 16 KiB.
 _SO_PEERNAME = 28
 _MAX_WINDOW_BYTES = 0xFFFF << 14
@@ -122,16 +119,9 @@ def read_sockets(
         else:
             states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
             states_by_inode[inode] = states[-1]
-            if states[-1].protocol == "tcp":
-                _add_window_clamp(connection, states[-1])
     _check_descendants(guest)
     check_local_connections(states, guest.spec.address)
     return states + _describe_local_orphans(states, guest.spec.address)
-
-
-def _add_window_clamp(connection: socket.socket, state: SocketState) -> None:
-    if any(clamp := connection.getsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 4)):
-        state.options[Extension.WINDOW_CLAMP] = clamp
 
 
 def _check_descendants(guest: Guest) -> None:
@@ -174,12 +164,8 @@ def _describe_local_orphans(states: Sequence[SocketState], guest_address: str) -
 
 
 def _describe_duplicate(descriptor: int | None, original: SocketState) -> SocketState:
-    options: dict[str, bytes] = {
-        Extension.DUPLICATE_OF: msgspec.msgpack.encode(original.descriptor)
-    }
-    return SocketState(
-        descriptor, original.protocol, False, original.local, None, options, (0, 0), 0
-    )
+    fields = (descriptor, original.protocol, False, original.local, None)
+    return SocketState(*fields, {}, (0, 0), 0, duplicate_of=original.descriptor)
 
 
 def check_local_connections(states: Sequence[SocketState], guest_address: str) -> None:
@@ -408,12 +394,20 @@ def cancel_reading(guest: Guest) -> None:
             connection.setsockopt(socket.SOL_IP, socket_control.IP_TRANSPARENT, 0)
 
 
-def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
-    """Recreate `states` in the namespace of an incoming guest, and send them to it."""
+def install_sockets(
+    guest: Guest,
+    states: Sequence[SocketState],
+    later_sockets: contextlib.AbstractContextManager[Mapping[int, int]] | None = None,
+) -> None:
+    """Recreate `states` in the namespace of an incoming guest, and send them to it.
+
+    `later_sockets` creates further connections once the listeners exist, and yields them by the
+    guest's descriptors.
+    """
     originals = [
         state
         for state in states
-        if Extension.DUPLICATE_OF not in state.options and not is_local_handshake(guest, state)
+        if state.duplicate_of is None and not is_local_handshake(guest, state)
     ]
     with contextlib.ExitStack() as stack:
         with enter_network_namespace(guest.network_namespace):
@@ -425,7 +419,9 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
             ]
         _set_owner(guest, connections)
         pairs = list(zip(originals, connections, strict=True))
-        socket_restore.restore_sockets(pairs, guest.spec.address, guest.inbound.inject)
+        socket_restore.restore_sockets(
+            pairs, guest.spec.address, guest.inbound.inject, has_successors=bool(later_sockets)
+        )
         listeners = [connection for state, connection in pairs if state.backlog is not None]
         for state in states:
             if is_local_handshake(guest, state):  # Its client must exist first.
@@ -435,35 +431,40 @@ def install_sockets(guest: Guest, states: Sequence[SocketState]) -> None:
         # The others are closed at the end of this block, and then deliver their data as orphans.
         numbers = {state.descriptor: connection.fileno() for state, connection in pairs}
         for state in states:
-            if (original := state.options.get(Extension.DUPLICATE_OF)) is not None:
-                numbers[state.descriptor] = numbers[msgspec.msgpack.decode(original, type=int)]
-        descriptors = sorted(pair for pair in numbers.items() if pair[0] is not None)
+            if state.duplicate_of is not None:
+                numbers[state.descriptor] = numbers[state.duplicate_of]
+        descriptors = [pair for pair in numbers.items() if pair[0] is not None]
+        descriptors += stack.enter_context(later_sockets).items() if later_sockets else ()
+        descriptors.sort()
         for start in range(0, len(descriptors), MAX_INSTALL_COUNT):
             targets, attached = zip(*descriptors[start : start + MAX_INSTALL_COUNT], strict=True)
             socket.send_fds(guest.control, [encode_control(ControlKind.INSTALL, targets)], attached)
 
 
-def check_socket_count(guest: Guest) -> None:
-    """Refuse a running guest whose sockets cannot move within the pause."""
-    if (count := len(read_socket_inodes(guest))) > MAX_SOCKET_COUNT:
-        detail = f"it has {count} sockets, and at most {MAX_SOCKET_COUNT} can move in one pause"
+def check_socket_count(guest: Guest, max_count: int) -> int:
+    """Return the number of a running guest's sockets, unless they cannot move within the pause."""
+    if (count := len(read_socket_inodes(guest))) > max_count:
+        detail = f"it has {count} sockets, and at most {max_count} can move in one pause"
         raise MigrationError("not_migratable", detail)
+    return count
 
 
 def read_socket_inodes(guest: Guest) -> dict[int, int]:
     """Return the inode of each socket that can move, by ascending descriptor."""
-    return {
-        descriptor: int(link.removeprefix("socket:[")[:-1])
-        for descriptor, link in sorted(_read_socket_links(guest.pid).items())
-        if descriptor > USERFAULT_DESCRIPTOR
-    }
+    return list_socket_inodes(guest.pid, sorted(map(int, os.listdir(f"/proc/{guest.pid}/fd"))))
 
 
-def _read_socket_links(pid: int) -> dict[int, str]:
-    """Return, by descriptor, the name of each socket's inode."""
+def list_socket_inodes(pid: int, descriptors: Iterable[int]) -> dict[int, int]:
+    """Return the inode of each socket among `descriptors` that can move."""
+    links = _read_socket_links(pid, (item for item in descriptors if item > USERFAULT_DESCRIPTOR))
+    return {descriptor: int(link[len("socket:[") : -1]) for descriptor, link in links.items()}
+
+
+def _read_socket_links(pid: int, descriptors: Iterable[int] | None = None) -> dict[int, str]:
+    """Return, by descriptor, the name of each socket's inode. By default, read all descriptors."""
     directory, links = os.open(f"/proc/{pid}/fd", os.O_RDONLY | os.O_DIRECTORY), {}
     try:
-        for name in os.listdir(directory):
+        for name in os.listdir(directory) if descriptors is None else map(str, descriptors):
             try:
                 link = os.readlink(name, dir_fd=directory)
             except FileNotFoundError:  # A running guest has closed it.
@@ -514,17 +515,15 @@ def read_socket(
         raise NotTransferableError(f"{subject} has an unfinished datagram")
     options = socket_options.read_options(protocol, connection, peer)
     _check_transient_state(connection, state, peer, options, events)
-    repair_state, queue = None, datagrams.Datagrams()
+    repair_state, details = None, tcp_repair.ReceiveDetails()
+    queue, error_code, direction = datagrams.Datagrams(), 0, None
     if protocol == "udp":
         queue, error_code = _read_datagrams(connection)
-        if error_code:
-            options[Extension.PENDING_ERROR] = msgspec.msgpack.encode(error_code)
     elif peer is not None and not connecting:
-        repair_state = _read_connection(connection, options)
+        repair_state, details = _read_connection(connection)
     if events & select.POLLRDHUP and (repair_state is None or repair_state.peer_ending == "none"):
         is_complete = protocol == "udp" and events & select.POLLHUP
         direction = socket.SHUT_RDWR if is_complete else socket.SHUT_RD
-        options[Extension.SHUTDOWN] = msgspec.msgpack.encode(direction)
     get_option = functools.partial(connection.getsockopt, socket.SOL_SOCKET)
     return SocketState(
         descriptor=descriptor,
@@ -539,6 +538,11 @@ def read_socket(
         connection=repair_state,
         initial_sequence=tcp_repair.get_initial_sequence(connection) if connecting else None,
         datagrams=queue,
+        urgent_mark=details.urgent_mark,
+        has_fin_before_reset=details.has_fin_before_reset,
+        pending_error=error_code or None,
+        shutdown=direction,
+        window_clamp=connection.getsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP) if state else 0,
     )
 
 
@@ -565,8 +569,7 @@ def _read_datagrams(connection: socket.socket) -> tuple[datagrams.Datagrams, int
     return queue, error_code
 
 
-def _read_connection(connection: socket.socket, options: dict[str, bytes]) -> Connection:
-    """Add to `options` what the result cannot express."""
+def _read_connection(connection: socket.socket) -> tuple[Connection, tcp_repair.ReceiveDetails]:
     try:
         state, details = tcp_repair.read_connection(connection)
     except tcp_repair.HiddenDataError as error:
@@ -575,8 +578,4 @@ def _read_connection(connection: socket.socket, options: dict[str, bytes]) -> Co
     if state.peer_ending == "reset" and not tcp_repair.is_error_from_reset(connection, state):
         subject = f"a connection of port {connection.getsockname()[1]}"
         raise NotTransferableError(f"{subject} has failed, and the guest has not read the error")
-    if details.urgent_mark is not None:
-        options[Extension.URGENT_MARK] = msgspec.msgpack.encode(details.urgent_mark)
-    if details.has_fin_before_reset:
-        options[Extension.FIN_BEFORE_RESET] = b""
-    return state
+    return state, details

@@ -19,6 +19,8 @@ from hitless_cloud.services.hypervisor.migration.protocol.messages import Socket
 
 ConnectionKey = tuple[Address, Address]  # The local and the peer's address.
 _CONNECTION_OVERHEAD_BYTES = 4096
+# Those of release 4, which may recover from this log. A rebuilt connection sets no later field.
+_LOGGED_FIELD_COUNT = SocketState.__struct_fields__.index("duplicate_of")
 _log = logging.getLogger(__name__)
 
 
@@ -41,6 +43,9 @@ class RebuildLog:
 
     def add_entry(self, key: ConnectionKey, entry: Rebuild | None) -> None:
         self._apply_entry(key, entry and msgspec.structs.replace(entry, content=b""))
+        if entry is not None and entry.state is not None:
+            fields = msgspec.structs.astuple(entry.state)[:_LOGGED_FIELD_COUNT]
+            entry = msgspec.structs.replace(entry, state=fields)
         content = msgspec.msgpack.encode((key, entry))
         # The caller is between two steps, where an error would lose the connection for certain.
         try:

@@ -206,8 +206,12 @@ def list_unknown_names(options: Mapping[str, bytes]) -> list[str]:
     return [name for name in options if name not in _KNOWN_NAMES]
 
 
+def has_final_options(options: Mapping[str, bytes]) -> bool:
+    return not options.keys().isdisjoint((*_FINAL_OPTIONS, _FILTER, _MD5_KEYS))
+
+
 def set_options(connection: socket.socket, options: Mapping[str, bytes]) -> None:
-    """Set all but those of `set_final_options`. Names of other state are ignored."""
+    """Set all but those of `set_final_options`."""
     _set_listed_options(connection, _OPTIONS, options)
     if _MEMBERSHIPS in options:
         for source_filter in msgspec.msgpack.decode(options[_MEMBERSHIPS], type=list[bytes]):

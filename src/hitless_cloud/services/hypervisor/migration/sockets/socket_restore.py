@@ -9,11 +9,8 @@ import socket
 import struct
 from collections.abc import Callable, Sequence
 
-import msgspec
-
 from hitless_cloud.linux import packets, socket_control, tcp_repair
 from hitless_cloud.linux.socket_control import SO_BUF_LOCK, SO_RCVBUFFORCE, SO_SNDBUFFORCE
-from hitless_cloud.linux.tcp_repair import UrgentMark
 from hitless_cloud.services.hypervisor.migration.protocol.messages import SocketState
 from hitless_cloud.services.hypervisor.migration.sockets import datagrams, socket_options
 
@@ -23,24 +20,6 @@ _ANY_HOST = "0.0.0.0"
 _BROADCAST_HOSTS = ("255.255.255.255", "127.255.255.255")
 _Inject = Callable[[bytes], None]
 _Pair = tuple[SocketState, socket.socket]
-
-
-class Extension:
-    """Keys of `SocketState.options` for other state. A build that does not know one refuses."""
-
-    DUPLICATE_OF = "duplicate_of"  # An earlier descriptor of the same socket.
-    URGENT_MARK = "urgent_mark"
-    FIN_BEFORE_RESET = "fin_before_reset"
-    PENDING_ERROR = "pending_error"
-    SHUTDOWN = "shutdown"
-    WINDOW_CLAMP = "window_clamp"
-    # A source of hitless 0.2.1 sends these, which have no value and no effect.
-    REFUSED_CONNECT = "refused_connect"
-    LOOPBACK_QUEUE = "loopback_queue"
-    GROUP_QUEUE = "reuse_port_queue"
-
-
-EXTENSIONS = {value for name, value in vars(Extension).items() if name.isupper()}
 
 
 def is_local_host(host: str, guest_address: str) -> bool:
@@ -64,8 +43,13 @@ def restore_socket(
     restore_sockets([(state, connection)], address, inject)
 
 
-def restore_sockets(pairs: Sequence[_Pair], address: str, inject: _Inject) -> None:
-    """`inject` passes a packet to the interface of `address`, and returns once it is processed."""
+def restore_sockets(
+    pairs: Sequence[_Pair], address: str, inject: _Inject, *, has_successors: bool = False
+) -> None:
+    """`inject` passes a packet to the interface of `address`, and returns once it is processed.
+
+    `has_successors` tells that further connections follow, perhaps with a closed one's addresses.
+    """
     restorer = _Restorer(address, inject)
     address_counts = collections.Counter((state.local, state.peer) for state, _ in pairs)
     pairs = sorted(pairs, key=lambda pair: _get_sort_key(pair[0]))
@@ -73,7 +57,7 @@ def restore_sockets(pairs: Sequence[_Pair], address: str, inject: _Inject) -> No
         restorer.begin_restore(connection, state)
         if state.connection is not None and tcp_repair.is_closed(state.connection):
             restorer.resume_connection(connection, state)
-            if address_counts[state.local, state.peer] > 1:
+            if has_successors or address_counts[state.local, state.peer] > 1:
                 restorer.remove_time_wait(connection, state)
     # The other end of a connection may be local, and must exist by now.
     for state, connection in pairs:
@@ -91,9 +75,7 @@ def _get_sort_key(state: SocketState) -> tuple[int, bool]:
     if not tcp_repair.has_opened(state.connection):  # A local listener would accept it.
         return 0, False
     # A later connection can have a closed one's addresses. An urgent byte causes a delayed ACK.
-    return 2 if tcp_repair.is_closed(
-        state.connection
-    ) else 3, Extension.URGENT_MARK in state.options
+    return 2 if tcp_repair.is_closed(state.connection) else 3, state.urgent_mark is not None
 
 
 class _Restorer:
@@ -104,7 +86,7 @@ class _Restorer:
         self._udp_sockets = collections.defaultdict[int, list[socket.socket]](list)  # By port.
 
     def begin_restore(self, connection: socket.socket, state: SocketState) -> None:
-        if unknown := {*socket_options.list_unknown_names(state.options)} - EXTENSIONS:
+        if unknown := socket_options.list_unknown_names(state.options):
             raise OSError(f"the socket {state.local} has the unknown options {sorted(unknown)}")
         send_size, receive_size = state.buffer_sizes
         # The queues can exceed the buffer sizes, and take more memory in another layout.
@@ -116,9 +98,7 @@ class _Restorer:
         inject = self._get_injector(connection, state.peer[0])
         arguments = (connection, state.connection, state.local, state.peer, inject)
         if tcp_repair.has_opened(state.connection):
-            mark = state.options.get(Extension.URGENT_MARK)
-            urgent_mark = msgspec.msgpack.decode(mark, type=UrgentMark) if mark else None
-            tcp_repair.restore_connection(*arguments, urgent_mark)
+            tcp_repair.restore_connection(*arguments, state.urgent_mark)
         else:
             tcp_repair.restore_refused_connection(*arguments)
         # A TIME_WAIT socket copies these when it is created.
@@ -136,7 +116,7 @@ class _Restorer:
                 state.local,
                 state.peer,
                 self._get_injector(connection, state.peer[0]),
-                Extension.FIN_BEFORE_RESET in state.options,
+                state.has_fin_before_reset,
             )
         has_ended = socket_control.poll_events(connection) & select.POLLRDHUP
         if state.connection.peer_ending != "none" and not has_ended:
@@ -200,18 +180,18 @@ def _finish_restore(connection: socket.socket, state: SocketState) -> None:
     if state.connection is None and state.peer is not None:
         with contextlib.suppress(BlockingIOError):  # A TCP socket repeats its SYN.
             connection.connect(state.peer)
-    if (error_code := state.options.get(Extension.PENDING_ERROR)) is not None:
-        datagrams.set_pending_error(connection, msgspec.msgpack.decode(error_code, type=int))
-    if (direction := state.options.get(Extension.SHUTDOWN)) is not None:
+    if state.pending_error is not None:
+        datagrams.set_pending_error(connection, state.pending_error)
+    if state.shutdown is not None:
         with contextlib.suppress(OSError):  # ENOTCONN: it takes effect nevertheless.
-            connection.shutdown(msgspec.msgpack.decode(direction, type=int))
+            connection.shutdown(state.shutdown)
     connection.setblocking(state.blocking)
 
 
 def _restore_buffer_sizes(connection: socket.socket, state: SocketState) -> None:
     _set_buffer_sizes(connection, *state.buffer_sizes)
-    if (clamp := state.options.get(Extension.WINDOW_CLAMP)) is not None:
-        connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, clamp)
+    if state.window_clamp:
+        connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, state.window_clamp)
     elif state.backlog is not None:
         # Recent kernels derive it from the buffer's size. It would change the window scale.
         connection.setsockopt(socket.SOL_TCP, socket.TCP_WINDOW_CLAMP, 0)
