@@ -71,7 +71,8 @@ async def measure_plain_qemu(cluster, spec, channel_count):
             states = [{"capability": name, "state": True} for name in ("multifd", "events")]
             await monitor.execute("migrate-set-capabilities", {"capabilities": states})
             settings = {"multifd-channels": channel_count, "tls-creds": "tls"}
-            await monitor.execute("migrate-set-parameters", settings | {"max-bandwidth": 1 << 40})
+            settings |= {"max-bandwidth": 1 << 40, "zero-page-detection": "multifd"}
+            await monitor.execute("migrate-set-parameters", settings)
         address = {"uri": f"tcp:{cluster.hosts[1].migration_host}:{PLAIN_PORT}"}
         await monitors[1].execute("migrate-incoming", address)
         outcome, start_time = Outcome(), time.monotonic()

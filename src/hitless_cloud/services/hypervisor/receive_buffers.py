@@ -37,6 +37,11 @@ class _Original(NamedTuple):
     size: int
 
 
+def _count_bound_sockets(pid: int) -> int:
+    """Return how many UDP sockets in the network namespace of `pid` have a port."""
+    return int(Path(f"/proc/{pid}/net/sockstat").read_text().partition("UDP: inuse")[2].split()[0])
+
+
 def _read_buffer(connection: socket.socket) -> tuple[int, ...]:
     """Return the bytes in use and the size."""
     return tuple(memoryview(connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, 8)).cast("I"))
@@ -67,14 +72,18 @@ class ReceiveBuffers:
         self._has_scanned = True
         self._schedule_poll()
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            connections = []
-            for descriptor in map(int, os.listdir(f"/proc/{self._pid}/fd")):
-                if len(self._originals) == _MAX_SOCKET_COUNT:
+            connections, bound_inodes = [], set[int]()
+            bound_count = _count_bound_sockets(self._pid)  # Thousands of connections may follow.
+            for entry in stack.enter_context(os.scandir(f"/proc/{self._pid}/fd")):
+                if len(self._originals) == _MAX_SOCKET_COUNT or len(bound_inodes) == bound_count:
                     break
                 with contextlib.suppress(OSError):
+                    descriptor = int(entry.name)
                     connection = stack.enter_context(self._open_udp_socket(descriptor))
+                    inode = os.fstat(connection.fileno()).st_ino
+                    if connection.getsockname()[1]:
+                        bound_inodes.add(inode)
                     if (size := _read_buffer(connection)[1]) < ENLARGED_BYTES:
-                        inode = os.fstat(connection.fileno()).st_ino
                         self._originals[descriptor] = _Original(inode, size)
                         connections.append(connection)
             if connections:

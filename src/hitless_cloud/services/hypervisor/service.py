@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import fcntl
 import functools
 import os
-import resource
 import socket
 import weakref
 from collections.abc import AsyncIterator, Mapping
@@ -19,6 +17,7 @@ from hitless.rpc.peer import Listener, Peer, serve
 from hitless.rpc.tasks import Signal
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.dispatch import RequestHandlers, create_handler
+from hitless_cloud.linux.descriptor_table import reserve_descriptors
 from hitless_cloud.services.checks import GUESTS_QUERY, CheckReply
 from hitless_cloud.services.hypervisor import transfer
 from hitless_cloud.services.hypervisor.local_runtime import create_process_runtime
@@ -45,12 +44,6 @@ from hitless_cloud.services.service import LISTENER_KEY, AgentBase, adopt_listen
 _RESERVED_DESCRIPTOR_COUNT = 4096  # For about 500 guests.
 
 
-def _reserve_descriptor_table() -> None:
-    """Grow the table now: once a thread exists, each growth waits for an RCU grace period."""
-    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-    os.close(fcntl.fcntl(0, fcntl.F_DUPFD, min(_RESERVED_DESCRIPTOR_COUNT, limit) - 1))
-
-
 class HypervisorService(AgentBase):
     conductor_wait_s = 0  # After a crash, guests wait for `start`.
 
@@ -66,7 +59,7 @@ class HypervisorService(AgentBase):
         self._feature_releases = feature_releases or {}
         self._changed = Signal()
         self._revision = 0
-        _reserve_descriptor_table()
+        reserve_descriptors(_RESERVED_DESCRIPTOR_COUNT)
         obtain_real_time_permission()
         move_logging_to_thread()
         self._runtime = self._create_runtime()

@@ -39,13 +39,15 @@ class PageSample:
 
     def measure_activity(self, memory: int) -> Activity:
         """Return the writes since the previous call. It takes `_WINDOWS_S` for a busy guest."""
-        interval = self._count_changes(memory)
+        elapsed_s, changed_mib = self._count_changes(memory)
         self._reset(memory)
+        if changed_mib < _MIN_BUSY_PAGE_COUNT * self._part_mib:
+            return Activity(changed_mib / elapsed_s, changed_mib)
         windows = []
-        for window_s in _WINDOWS_S if interval[1] >= _MIN_BUSY_PAGE_COUNT * self._part_mib else ():
+        for window_s in _WINDOWS_S:
             time.sleep(max(0, self._reset_time + window_s - time.monotonic()))
             windows.append(self._count_changes(memory))
-        return estimate_activity(windows or [interval], interval[1])
+        return estimate_activity(windows, changed_mib)
 
     def _reset(self, memory: int) -> None:
         self._reset_time, self._checksums = time.monotonic(), self._read_checksums(memory)

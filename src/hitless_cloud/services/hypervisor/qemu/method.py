@@ -7,13 +7,14 @@ Its main channel travels as `MachineState` in the hypervisors' TLS stream. From 
 import asyncio
 import contextlib
 import socket
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import Awaitable
+
+import msgspec
 
 from hitless.placement.convergence import MAX_THROTTLE_RATIO
 from hitless_cloud.linux.sparse_files import get_resident_size
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.memory.activity import Activity
-from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
 from hitless_cloud.services.hypervisor.migration.memory.sizing import plan_copy
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
@@ -97,8 +98,13 @@ class QemuMethod:
         ram_size.check_migratable(machine.spec, machine.read_ram_kib(), accelerator)
         stream = await source.connect()
         await stream.run(source.decision.persist_preparation)
-        async with self._open_channels(source, stream, spec) as processes:
-            upload = Upload(machine, stream, processes, source.decision)
+        count, has_zero_ranges = 0, False
+        if stream.version >= FRAMES_VERSION:
+            setup = await self._send_setup(stream, machine, spec, accelerator)
+            count, has_zero_ranges = setup.channel_count, setup.has_zero_ranges
+        arguments = (machine.spec.guest_id, spec, stream.version, None, count)
+        async with source.link.open_page_streams(*arguments) as processes:
+            upload = Upload(machine, stream, processes, has_zero_ranges, source.decision)
             with contextlib.closing(upload):
                 await self._send_machine(source, stream, upload, spec.max_throttle_ratio)
 
@@ -133,22 +139,24 @@ class QemuMethod:
     def close(self) -> None:
         pass
 
-    @contextlib.asynccontextmanager
-    async def _open_channels(
-        self, source: Source, stream: Stream, spec: MigrationSpec
-    ) -> AsyncIterator[dict[Stream, CopyProcess]]:
-        """Yield the streams for multifd, or none below the cap that has them."""
-        machine, count = get_machine(source.guest), 0
-        if stream.version >= FRAMES_VERSION:
-            sizes = (machine.spec.memory_mib, get_resident_size(machine.memory) / MIB)
-            rates = (spec.link_mib_per_s, self._table.context.config.node.migration_mib_per_s)
-            count = max(1, plan_copy(*sizes, Activity(0, 0), *rates, has_frames=True).process_count)
-            setup = MachineSetup(machine.read_ram_kib(), count)
-            await stream.run(lambda: multifd.prepare_loopback(machine))
-            await stream.run(lambda: stream.call(setup))
-        arguments = (machine.spec.guest_id, spec, stream.version, None, count)
-        async with source.link.open_page_streams(*arguments) as processes:
-            yield processes
+    async def _send_setup(
+        self,
+        stream: Stream,
+        machine: VirtualMachine,
+        spec: MigrationSpec,
+        accelerator: ram_size.Accelerator,
+    ) -> MachineSetup:
+        """Return what both ends have agreed on."""
+        sizes = (machine.spec.memory_mib, get_resident_size(machine.memory) / MIB)
+        rates = (spec.link_mib_per_s, self._table.context.config.node.migration_mib_per_s)
+        count = max(1, plan_copy(*sizes, Activity(0, 0), *rates, has_frames=True).process_count)
+        has_zero_ranges = accelerator.major_version >= multifd.FIRST_VERSION_WITH_ZERO_RANGES
+        setup = MachineSetup(machine.read_ram_kib(), count, has_zero_ranges)
+        await stream.run(lambda: multifd.prepare_loopback(machine))
+        await stream.run(lambda: stream.send(setup))
+        if not isinstance(reply := await stream.run(stream.receive), MachineSetup):
+            raise ConnectionError(f"the destination refused MachineSetup: {reply}")
+        return reply
 
     async def _send_machine(
         self, source: Source, stream: Stream, upload: Upload, max_throttle_ratio: float
@@ -183,9 +191,12 @@ class QemuMethod:
         setup = await stream.run(lambda: _receive_setup(stream, machine.spec))
         await self._table.resize_incoming(machine, setup.ram_kib)
         await stream.run(lambda: multifd.prepare_loopback(machine))
+        accelerator = await ram_size.query_accelerator(machine.monitor)
+        if accelerator.major_version < multifd.FIRST_VERSION_WITH_ZERO_RANGES:
+            setup = msgspec.structs.replace(setup, has_zero_ranges=False)
         address = multifd.Multifd(multifd.INCOMING_PORT, setup.channel_count)
         async with receive_state(machine.monitor, address, local=False) as loading:
             with await stream.run(lambda: multifd.connect_channel(machine)) as channel:
-                await stream.run(lambda: stream.send(Accepted()))
+                await stream.run(lambda: stream.send(setup))
                 await stream.run(lambda: _receive_chunks(stream, channel))
                 await loading.wait_until_completed()

@@ -14,6 +14,7 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.protocol.stream import STALL_TIMEOUT_S
 
 INCOMING_PORT = 4444
+FIRST_VERSION_WITH_ZERO_RANGES = 9
 _HOST = "127.0.0.1"
 _LOOPBACK_INDEX = 1
 # QEMU takes buffered bytes as sent when it decides to stop the guest, so they lengthen the pause.
@@ -23,6 +24,9 @@ _BUFFER_SIZES = f"4096 {256 << 10} {1 << 20}"
 class Multifd(NamedTuple):
     port: int
     channel_count: int  # Without the main channel.
+    # Otherwise the main channel names each zero page in 8 bytes, and the destination's one thread
+    # allocates it. That thread can then be seconds behind when the guest stops.
+    has_zero_ranges: bool = False
 
     @property
     def uri(self) -> str:

@@ -20,14 +20,19 @@ _FIRST_CORRECT_MAJOR_VERSION = 9
 
 class Accelerator(NamedTuple):
     is_emulated: bool
-    misses_writes: bool  # To a RAM of the full size.
+    major_version: int  # Of QEMU.
+
+    @property
+    def misses_writes(self) -> bool:
+        """Whether a migration misses writes to a RAM of the full size."""
+        return self.is_emulated and self.major_version < _FIRST_CORRECT_MAJOR_VERSION
 
 
 async def query_accelerator(monitor: Monitor) -> Accelerator:
     """Ask QEMU, since its command may fall back from KVM or only mention it."""
     is_emulated = not (await monitor.execute("query-kvm"))["enabled"]
     major_version = (await monitor.execute("query-version"))["qemu"]["major"]
-    return Accelerator(is_emulated, is_emulated and major_version < _FIRST_CORRECT_MAJOR_VERSION)
+    return Accelerator(is_emulated, major_version)
 
 
 def get_full_ram_kib(spec: GuestSpec) -> int:

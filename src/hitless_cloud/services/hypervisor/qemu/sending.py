@@ -44,6 +44,7 @@ _QUEUE_INDEX_MODULUS = 1 << 16
 _UNLIMITED_BYTES_PER_S = 1 << 40  # QEMU's own limiter sends in bursts; the stream sets the pace.
 _DOWNTIME_MS_BY_PASS = {1: 10, 8: 50, 16: 150}  # The longest final copy that QEMU may choose.
 _MAX_PASS_COUNT = 30
+_LAST_PASSES_TIMEOUT_S = 0.5  # QEMU applies a new limit every 100 ms, which can be many passes.
 _REPEAT_BATCH_LENGTH = 256  # Far below the length of the link's queue.
 _FRAME_BUFFER = {
     "qom-type": "filter-buffer",
@@ -87,6 +88,8 @@ async def _prepare_channel(
     await monitor.execute("migrate-set-capabilities", {"capabilities": capabilities})
     if isinstance(channel, Multifd):
         await monitor.execute("migrate-set-parameters", {"multifd-channels": channel.channel_count})
+        detection = "multifd" if channel.has_zero_ranges else "legacy"
+        monitor.post("migrate-set-parameters", {"zero-page-detection": detection})  # From 9.0 on.
         return channel.uri
     with channel:
         await monitor.execute("getfd", {"fdname": "migration"}, [channel.fileno()])
@@ -344,5 +347,5 @@ class Sender:
                 self._machine.monitor.post(
                     "migrate-set-parameters", {"downtime-limit": downtime_ms}
                 )
-            elif data["pass"] > _MAX_PASS_COUNT:
-                self._timeout.reschedule(now)
+            elif data["pass"] == _MAX_PASS_COUNT + 1:
+                self._timeout.reschedule(now + _LAST_PASSES_TIMEOUT_S)

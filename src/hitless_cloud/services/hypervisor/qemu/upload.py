@@ -26,6 +26,7 @@ class Upload:
         guest: Guest,
         stream: Stream,
         processes: Mapping[Stream, CopyProcess],
+        has_zero_ranges: bool,
         decision: Decision,
     ) -> None:
         self.target: socket.socket | multifd.Multifd
@@ -38,7 +39,8 @@ class Upload:
         self._channels: list[socket.socket] = []  # The main one first.
         if processes:
             self._own_socket = multifd.create_listener(guest)
-            self.target = multifd.Multifd(self._own_socket.getsockname()[1], len(processes))
+            port = self._own_socket.getsockname()[1]
+            self.target = multifd.Multifd(port, len(processes), has_zero_ranges)
         else:
             self._own_socket, channel = socket.socketpair()
             self.target, self._channels = self._own_socket, [channel]

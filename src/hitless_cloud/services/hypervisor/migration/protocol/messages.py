@@ -143,10 +143,14 @@ class FramesHello(Strict, frozen=True):
 
 
 class MachineSetup(Strict, frozen=True):
-    """From FRAMES_VERSION on, it precedes `MachineState`, and the streams of `channel_count`."""
+    """From FRAMES_VERSION on, it precedes `MachineState`, and the streams of `channel_count`.
+
+    The destination accepts it with a copy, whose `has_zero_ranges` also holds for its own QEMU.
+    """
 
     ram_kib: Annotated[int, Meta(ge=1)]
     channel_count: Annotated[int, Meta(ge=1, le=255)]  # Of QEMU's multifd.
+    has_zero_ranges: bool  # Whether multifd packets can list zero pages, as from QEMU 9.0 on.
 
 
 class ExpectSockets(Strict, frozen=True):

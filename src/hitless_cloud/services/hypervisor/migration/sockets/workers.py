@@ -19,6 +19,7 @@ from hitless.protocol.guest import MAX_INSTALL_COUNT
 from hitless.rpc.channel import close_descriptors
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.linux import libc
+from hitless_cloud.linux.descriptor_table import reserve_descriptors
 from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.launcher import get_user_id
@@ -82,6 +83,7 @@ class SocketWorkers:
         self._stack.close()
 
     def wait_until_ready(self) -> None:
+        reserve_descriptors(len(os.listdir("/proc/self/fd")) + _MAX_SOCKET_COUNT)
         self._call_all(_list_inodes, [(self._guest.pid, [])] * len(self._processes))
         for process in self._processes:
             process.timeout_s = _SILENCE_TIMEOUT_S
