@@ -23,6 +23,7 @@ benchmark: setup
 	$(BIN)/python -m benchmarks.handoff_pause --busy
 	$(BIN)/python -m benchmarks.packet_path
 	$(BIN)/python -m benchmarks.migration_traffic
+	$(BIN)/python -m benchmarks.migration_sockets
 	$(BIN)/python -m benchmarks.migration_throughput
 	scripts/setup-qemu.sh && $(BIN)/python -m benchmarks.qemu_migration
 	$(BIN)/python -m benchmarks.reconnection

@@ -22,7 +22,8 @@ and continues without TLS as `memory/frames.py` describes. Below that cap it beg
 `Hello(pages)` and carries `Pages`, and its handshake offers PAGES_PROTOCOL, by which the
 destination passes it to a copy process.
 
-The destination sends `FallbackAddress` before it accepts `Hello(copy)`.
+The destination sends `FallbackAddress` before it accepts `Hello(copy)`. `ExpectSockets` may come
+between two rounds. The source does not wait between `ExportSize` and `UdpFlows`.
 
 Any request may be answered with `Refused`. A failure before the decision aborts the migration.
 After it, the source reconnects with `Hello(forward)`, alternately to the migration address and the
