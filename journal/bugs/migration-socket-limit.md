@@ -23,4 +23,6 @@ It costs a listing of the guest's descriptors. Test: `test_guest_with_too_many_s
 | Share the work among processes | 201 ms are serial, so 350 ms needs ten idle cores on each host. |
 | A longer pause for such guests | It breaks the promise of 500 ms, where a refusal lets the operator choose. |
 
-**Still open.** Such a guest does not move, so guests/12 fails. Test: `test_guest_with_thousands_of_sockets_migrates`.
+**Since 0.3.0**, [processes share the established connections](../design/parallel-sockets.md) from cap 5 on.
+
+**Still open.** Below that cap, for other kinds of socket and on hosts with few or slow CPUs, such a guest does not move. Test: `test_guest_with_thousands_of_sockets_migrates`.

@@ -328,5 +328,18 @@ A query that waits for 350 ms while the volume has requests now aborts. A stall 
 
 The loopback's buffers are limited to 1 MiB, since QEMU counts them as sent when it decides to stop the guest.
 
+The first version worked on the shared machine, and then failed in each of three runs on an idle one. Twice the pause timed out. My explanation, by reading:
+the machine type 7.2 names each zero page in the main channel with 8 bytes, so 1 MiB of buffer is half a GiB that the destination's one thread has yet to allocate.
+Both ends now agree on `zero-page-detection=multifd`, which does not touch them. Once, 30 passes went by before QEMU had applied the last downtime
+limit, which it does every 100 ms; the last passes now get 0.5 s.
+
+| `benchmarks.qemu_migration`: 2 GiB, half of it zero, unshaped | Seconds | Longest round trip |
+|---|---|---|
+| One stream (cap 4), idle machine | 13.5, 5.0, 4.6 | 219, 130, 139 ms |
+| Multifd (cap 5), 8 shared CPUs | 1.28, 1.05, 1.16 | 108, 114, 99 ms |
+| Plain QEMU with TLS and 4 channels, alternated with that, guest stopped | 2.37, 2.35, 3.10 | |
+
+On the idle machine `qemu-large-guests.toml` passed twice, and was invalid once for missing probes. Its longest pause was 141 ms, and it lost no ping.
+
 **The dirty rate** comes from checksums of 1,024 to 4,096 pages of the memfd. A guest that rewrites pages with the same bytes is underestimated, and then
 fails after QEMU's 30 passes instead of being refused. A pool's throttle becomes QEMU's auto-converge; the tests show only that such a guest migrates.

@@ -179,7 +179,8 @@ class Sender:
         if local:
             # QEMU stops the guest within milliseconds, and then waits for its disk requests.
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._machine.volume.wait_until_idle(), _DISK_IDLE_TIMEOUT_S)
+                async with asyncio.timeout(_DISK_IDLE_TIMEOUT_S):
+                    await self._machine.volume.wait_until_idle()
         # The migration's set-up blocks the guest's I/O.
         boost_process(self._machine.pid, self._machine.pidfd)
         try:
