@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import time
 from collections.abc import Awaitable
 
 from hitless.placement.convergence import (
+    MAX_FINAL_COPY_S,
     MAX_THROTTLE_RATIO,
     SHRINK_RATIO,
     compute_copy_rate,
@@ -62,6 +64,7 @@ _ATTEMPT_INTERVAL_S = 0.1
 _DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision and held packets.
 _INCOMING_TIMEOUT_S = 5.0
 _MAX_SYNC_WITHOUT_ROUND_S = 0.005  # The guest keeps writing during the sync.
+_MAX_SAMPLE_AGE_S = 2 * SAMPLE_INTERVAL_S
 _log = logging.getLogger(__name__)
 
 
@@ -185,10 +188,8 @@ class ProcessMethod:
             sizes = (resident_mib, demand.dirty_mib_per_s * (1 - ratio), demand.working_set_mib)
             return not link_mib_per_s or predict_precopy(*sizes, link_mib_per_s).converges
 
-        reset_time = self._monitor.get_meter(guest).tracker.reset_time
-        is_stale = reset_time is not None and time.monotonic() - reset_time > 2 * SAMPLE_INTERVAL_S
-        if is_stale or not will_converge(0):
-            await self._monitor.update_guests([guest])  # It may have become busy or quiet since.
+        if not will_converge(0) or await self._may_have_become_busy(guest, link_mib_per_s):
+            await self._monitor.update_guests([guest])
         for ratio in (0, max_ratio):
             if will_converge(ratio):
                 return ratio
@@ -199,6 +200,18 @@ class ProcessMethod:
             f"{demand.working_set_mib:.0f} MiB, and a copy at {link_mib_per_s:.0f} MiB/s converges "
             f"only below {compute_copy_rate(link_mib_per_s) * SHRINK_RATIO:.0f} MiB/s",
         )
+
+    async def _may_have_become_busy(self, guest: Guest, link_mib_per_s: float) -> bool:
+        """Return whether the last sample is old, and the writes since then exceed one pause.
+
+        This takes one scan, where a new sample takes most of a second.
+        """
+        tracker = self._monitor.get_meter(guest).tracker
+        if tracker.reset_time is None or time.monotonic() - tracker.reset_time < _MAX_SAMPLE_AGE_S:
+            return False
+        sample = await asyncio.to_thread(tracker.sample, reset=False)
+        max_mib = compute_copy_rate(link_mib_per_s or math.inf) * MAX_FINAL_COPY_S
+        return sample is not None and sample[1].data_size > max_mib * MIB
 
     def _get_activity(self, guest: Guest) -> Activity:
         """Until this hypervisor has measured `guest`, return its predecessor's report."""
