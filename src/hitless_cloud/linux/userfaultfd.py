@@ -1,7 +1,9 @@
 """Tracks another process's writes to a mapping: asynchronous write protection and PAGEMAP_SCAN."""
 
 import array
+import ctypes
 import fcntl
+import mmap
 import struct
 
 PAGE_SIZE = 4096
@@ -17,6 +19,7 @@ _PAGEMAP_SCAN = 0xC0606610
 _SCAN_WP_MATCHING = 1
 _SCAN_CHECK_WPASYNC = 2
 _PAGE_IS_WRITTEN = 2
+_REGION_SIZE = 24  # page_region: start, end, categories.
 # pm_scan_arg: size, flags, start, end, walk_end, vec, vec_len, max_pages, then four category masks.
 _SCAN_ARGUMENT = struct.Struct("=12Q")
 
@@ -45,7 +48,8 @@ class PageScanner:
         # Room for a range in which every other page is written, so no scan ends early: the kernel's
         # walk_end can precede the last range that it reported and reset.
         self._capacity = max_size // PAGE_SIZE // 2 + 1
-        self._regions = array.array("Q", bytes(24 * self._capacity))  # Start, end, categories.
+        self._regions = mmap.mmap(-1, _REGION_SIZE * self._capacity, flags=mmap.MAP_PRIVATE)
+        self._regions_address = ctypes.addressof(ctypes.c_char.from_buffer(self._regions))
 
     def scan_written_pages(self, start: int, end: int, *, reset: bool) -> "array.array[int]":
         """Return the start and end address of each range written since the last `reset`.
@@ -53,11 +57,11 @@ class PageScanner:
         Raises PermissionError if write tracking is not enabled.
         """
         flags = _SCAN_CHECK_WPASYNC | (_SCAN_WP_MATCHING if reset else 0)
-        output = (self._regions.buffer_info()[0], self._capacity)
+        output = (self._regions_address, self._capacity)
         masks = (0, _PAGE_IS_WRITTEN, 0, _PAGE_IS_WRITTEN)
         header = (_SCAN_ARGUMENT.size, flags, start, end, 0)
         argument = _SCAN_ARGUMENT.pack(*header, *output, 0, *masks)
         count = fcntl.ioctl(self._pagemap, _PAGEMAP_SCAN, bytearray(argument))
-        boundaries = self._regions[: 3 * count]
+        boundaries = array.array("Q", self._regions[: _REGION_SIZE * count])
         del boundaries[2::3]
         return boundaries

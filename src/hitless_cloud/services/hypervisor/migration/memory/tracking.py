@@ -21,6 +21,7 @@ from hitless_cloud.linux.sparse_files import find_data, get_resident_size
 from hitless_cloud.services.hypervisor.migration.memory.ranges import (
     MIB,
     PageSet,
+    merge_ranges,
 )
 from hitless_cloud.services.hypervisor.migration.memory.untracked import (
     UntrackedWrites,
@@ -28,6 +29,7 @@ from hitless_cloud.services.hypervisor.migration.memory.untracked import (
 )
 
 SLICE_BYTES = 128 * MIB
+_MAX_SCAN_BYTES = 8 * SLICE_BYTES
 _MAX_SCAN_THREAD_COUNT = 8
 _MIN_SLICES_PER_THREAD = 4  # From 0.3 ms of scanning, if few pages are written, to 10 ms.
 _WATCH_LINGER_S = 2.0  # Closing a host's last watch takes 0.1 s, which would delay the next one.
@@ -138,7 +140,7 @@ class WriteTracker:
         return new_slices
 
     def _scan_tracked_slices(self, reset: bool) -> "list[array.array[int]]":
-        """Return the written ranges of each slice that has any. Only a migration uses threads."""
+        """Return the written ranges, in ascending parts. Only a migration uses threads."""
         slices = self.tracked_slices
         thread_count = min(len(slices) // _MIN_SLICES_PER_THREAD, _MAX_SCAN_THREAD_COUNT)
         with self._open_pagemap() as pagemap:
@@ -154,10 +156,20 @@ class WriteTracker:
     def _scan_slices(
         self, pagemap: int, slices: Sequence[int], reset: bool
     ) -> "list[array.array[int]]":
-        scanner, parts = userfaultfd.PageScanner(pagemap, min(self.size, SLICE_BYTES)), []
-        for index, _ in iterate_throttled_chunks(0, len(slices), 1):
-            start, end = self._get_slice_boundaries(slices[index])
-            if part := scanner.scan_written_pages(start, end, reset=reset):
+        # Threads that scan single slices mostly wait for the GIL. A real-time thread has to sleep.
+        max_size = min(self.size, _MAX_SCAN_BYTES if self.reserved else SLICE_BYTES)
+        scanner, address, parts = (
+            userfaultfd.PageScanner(pagemap, max_size),
+            self._get_address(),
+            [],
+        )
+        ranges = [
+            (address + start, address + min(start + max_size, offset + size, self.size))
+            for offset, size in merge_ranges((item, SLICE_BYTES) for item in slices)
+            for start in range(offset, min(offset + size, self.size), max_size)
+        ]
+        for index, _ in iterate_throttled_chunks(0, len(ranges), 1):
+            if part := scanner.scan_written_pages(*ranges[index], reset=reset):
                 parts.append(part)
         return parts
 
