@@ -25,15 +25,20 @@ async def copy_ahead(migration):
     await migration.source.call_hypervisor(CopyAhead(guest))
 
 
+async def start_copy_ahead(cluster, spec):
+    migration = Migration(cluster, spec)
+    await migration.advance("preparing")
+    migration.destination.route_to_guest(spec)
+    await copy_ahead(migration)
+    return migration
+
+
 @pytest.mark.parametrize("ending", ["release", "drop", "kill source", "kill destination"])
 async def test_copy_idles_until_it_ends(guest_path, ending):
     async with run_cluster(guest_path, 200, (SHORT_INTERVAL_PATCH, ""), release=5) as cluster:
         spec = await cluster.start_guest(64, Workload(7, 20, 0.02))
         async with Load(spec.address, 7, bulk=False):
-            migration = Migration(cluster, spec)
-            await migration.advance("preparing")
-            migration.destination.route_to_guest(spec)
-            await copy_ahead(migration)
+            migration = await start_copy_ahead(cluster, spec)
             await wait_until(lambda: read_sent_size(migration.source) > 64 * MIB)
             await asyncio.sleep(1)
             await copy_ahead(migration)

@@ -19,6 +19,7 @@ from hitless_cloud.services.hypervisor.migration.protocol.messages import PAGES_
 from hitless_lab.guest.protocol import Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import MIGRATION_PORT, run_cluster
+from tests.migration.test_copy_ahead import start_copy_ahead
 from tests.support.waiting import wait_until
 
 INCOMPLETE_TLS_RECORD = bytes.fromhex("1603010200") + PAGES_PROTOCOL.encode()
@@ -100,6 +101,31 @@ async def test_unauthenticated_clients_start_a_bounded_number_of_processes(clust
             stack.enter_context(client).send(INCOMPLETE_TLS_RECORD)
         await asyncio.sleep(0.5)
         assert len(await list_copy_processes(destination)) <= MAX_TLS_PROCESS_COUNT
+
+
+SIGNAL_IN_LAST_ROUND_PATCH = """
+from hitless_cloud.services.hypervisor.migration.memory import precopy
+signal_process = lambda: os.kill(*map(int, open(MARKER + "-signal").read().split()))
+intercept(precopy.Precopy, "send_last_round", signal_process)
+"""
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "stop"])
+@pytest.mark.parametrize("host_index", [0, 1])
+async def test_copy_process_that_fails_in_the_pause_aborts(guest_path, host_index, signal_number):
+    async with run_cluster(guest_path, 0, (SIGNAL_IN_LAST_ROUND_PATCH, ""), release=5) as cluster:
+        spec = await cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB, Workload(7, 4, 0.1))
+        async with Load(spec.address, 7, bulk=False):
+            migration = await start_copy_ahead(cluster, spec)
+            pid = await find_copy_process(cluster.hosts[host_index])
+            (migration.source.directory / "armed-signal").write_text(f"{pid} {int(signal_number)}")
+            migration.source.arm_patch()
+            await migration.advance("copying")
+            outcome = await migration.finish()
+            assert outcome.status == "aborted" and not migration.source.is_patch_armed()
+            assert signal_number == signal.SIGKILL or "the switchover took" in outcome.detail
+            await wait_until(lambda: not is_copy_process(pid))
+            assert (await cluster.migrate(spec)).status == "switched"
 
 
 async def test_idle_hypervisor_keeps_no_process_and_no_cipher_library(guest_path):

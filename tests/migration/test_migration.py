@@ -190,6 +190,28 @@ async def test_busy_guest_is_refused_before_any_copy_and_moves_once_quiet(guest_
         assert (await cluster.migrate(spec)).status == "switched"
 
 
+ONE_SAMPLE_PATCH = """
+from hitless_cloud.services.hypervisor.migration.memory import monitor
+from hitless_cloud.services.hypervisor.migration.protocol import process
+monitor._MAX_CPU_SHARE, process._MAX_SAMPLE_AGE_S = 1e-9, 0
+"""
+
+
+async def test_guest_that_became_busy_after_an_old_sample_is_refused_before_any_copy(guest_path):
+    async with run_cluster(guest_path, 10, (ONE_SAMPLE_PATCH, "")) as cluster:
+        spec = await cluster.start_guest(16)
+        connection = await connect(spec.address)
+        await wait_for_activity(cluster, spec, lambda _: True)
+        await connection.call(Operation.SET_DIRTY_RATE, 60 << 10, 750_000)
+
+        async def has_written():
+            return (await connection.get_status()).dirtied_page_count > 1000
+
+        await wait_until(has_written)
+        assert (await cluster.migrate(spec)).reason == "not_converging"
+        assert read_sent_size(cluster.hosts[0]) < 1 << 16
+
+
 async def test_copy_that_does_not_converge_is_aborted(guest_path):
     """The link is slower than the bandwidth that the migration was admitted with."""
     async with run_cluster(guest_path, link_mib_per_s=16) as cluster:

@@ -128,3 +128,13 @@ async def test_control_groups_follow_the_guests_of_a_rollback():
 async def test_rollback_restores_enlarged_receive_buffers(cluster):  # noqa: F811
     use_released_bundle(cluster.hosts[1])
     await check_backlog_delivery(cluster, "handoff")
+
+
+async def test_sparse_guest_takes_two_streams_to_the_released_hypervisor_and_back(mixed_cluster):
+    spec = await mixed_cluster.start_guest(200, Workload(7, 8, 0.05, resident_ratio=0.7))
+    for host in mixed_cluster.hosts:
+        host.run("tc qdisc delete dev migration root")
+    async with Load(spec.address, 7, bulk=False):
+        for max_copied_mib in (190, 400):  # The released source sends every page.
+            outcome = await mixed_cluster.migrate(spec, link_mib_per_s=1192)
+            assert outcome.status == "switched" and outcome.copied_mib < max_copied_mib, outcome
