@@ -64,6 +64,20 @@ def test_scan_reports_each_write_to_tracked_and_untouched_slices(seed):
         assert 32 < len(tracker.tracked_slices) < 101
 
 
+@pytest.mark.parametrize("is_reserved", [False, True])
+def test_scan_of_every_other_page_is_complete_and_ascending(is_reserved):
+    """The most ranges that a scan can have. The kernel returns them in batches of 512."""
+    size = SLICE_BYTES + 8 * MIB
+    with track_process(size) as (_, tracker, run_statement):
+        tracker.reserved = is_reserved
+        for _ in range(2):
+            run_statement(f"for offset in range(0, {size}, {2 * PAGE}): ram[offset] = 1")
+            pages = tracker.scan(reset=True)
+        offsets = [address - pages.base_address for address in pages.boundaries]
+        is_equal = offsets == list(range(0, size, PAGE))
+        assert is_equal
+
+
 def test_write_to_a_huge_page_marks_only_its_small_page():
     with track_process(8 * MIB) as (memory, tracker, run_statement):
         with contextlib.closing(MemoryWriter(memory)) as writer:

@@ -18,11 +18,7 @@ from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 from hitless_cloud.linux import libc, userfaultfd
 from hitless_cloud.linux.sparse_files import find_data, get_resident_size
-from hitless_cloud.services.hypervisor.migration.memory.ranges import (
-    MIB,
-    PageSet,
-    merge_ranges,
-)
+from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB, PageSet, merge_ranges
 from hitless_cloud.services.hypervisor.migration.memory.untracked import (
     UntrackedWrites,
     open_for_copy,
@@ -158,11 +154,8 @@ class WriteTracker:
     ) -> "list[array.array[int]]":
         # Threads that scan single slices mostly wait for the GIL. A real-time thread has to sleep.
         max_size = min(self.size, _MAX_SCAN_BYTES if self.reserved else SLICE_BYTES)
-        scanner, address, parts = (
-            userfaultfd.PageScanner(pagemap, max_size),
-            self._get_address(),
-            [],
-        )
+        scanner = userfaultfd.PageScanner(pagemap, max_size)
+        address, parts = self._get_address(), []
         ranges = [
             (address + start, address + min(start + max_size, offset + size, self.size))
             for offset, size in merge_ranges((item, SLICE_BYTES) for item in slices)
