@@ -274,6 +274,22 @@ def test_intact_history_passes_after_being_saved(tmp_path):
 
 
 @pytest.mark.parametrize(
+    ("fields", "resident_mib", "expected"),
+    [
+        ({}, 6.4, {"G2"}),
+        ({"resident_ratio": 0.5}, 3.2, {"G2"}),
+        ({"resident_ratio": 0.5}, 4, set()),
+    ],
+)
+def test_guest_must_keep_the_memory_that_it_filled_resident(fields, resident_mib, expected):
+    history = create_history()
+    history.guests[:] = [replace(guest, **fields) for guest in history.guests]
+    history.processes[-1].resident_mib = resident_mib
+
+    assert get_promises(history) == expected
+
+
+@pytest.mark.parametrize(
     ("promise", "text", "defect"), DEFECTS, ids=[f"{p} {t}" for p, t, _ in DEFECTS]
 )
 def test_defect_is_reported(promise, text, defect):

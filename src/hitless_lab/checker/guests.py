@@ -68,7 +68,7 @@ def check_contents(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
             if (
                 guest
                 and resident_mib is not None
-                and resident_mib < MIN_RESIDENT_RATIO * guest.memory_mib
+                and resident_mib < MIN_RESIDENT_RATIO * guest.memory_mib * guest.resident_ratio
             ):
                 detail = (
                     f"guest {guest_id} has {resident_mib:.1f} of {guest.memory_mib} MiB resident"

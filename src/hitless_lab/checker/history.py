@@ -40,6 +40,7 @@ class Guest(msgspec.Struct, frozen=True):
     group: str = ""
     group_scope: str = "host"
     coarse_probes: bool = False
+    resident_ratio: float = 1  # The share of its RAM that the scenario has it fill.
     changed_word_count: int = 512  # Of a page, by each background write.
 
 

@@ -40,6 +40,7 @@ def _convert_guest(description: LabDescription, guest: LabGuest) -> Guest:
         group=plan.group,
         group_scope=plan.group_scope,
         coarse_probes=plan.coarse_probes,
+        resident_ratio=plan.resident_ratio,
         changed_word_count=plan.changed_word_count,
     )
 
