@@ -20,6 +20,7 @@ from hitless_lab.guest.protocol import Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import MIGRATION_PORT, run_cluster
 from tests.migration.test_copy_ahead import start_copy_ahead
+from tests.migration.test_failures import wait_for_copy
 from tests.support.waiting import wait_until
 
 INCOMPLETE_TLS_RECORD = bytes.fromhex("1603010200") + PAGES_PROTOCOL.encode()
@@ -82,6 +83,7 @@ async def test_stopped_copy_process_ends_with_its_hypervisor(cluster):
     spec = await cluster.start_guest(COPY_PROCESS_MIN_MEMORY_MIB)
     await connect(spec.address)
     migration = await cluster.start_migration(spec)
+    await wait_for_copy(migration)  # A process that stops before its first statement stays.
     pids = [await find_copy_process(host) for host in (migration.source, migration.destination)]
     os.kill(pids[0], signal.SIGSTOP)
     await migration.source.kill_hypervisor()
