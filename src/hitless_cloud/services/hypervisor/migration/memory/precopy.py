@@ -34,6 +34,7 @@ from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream, 
 
 _PROGRESS_RATIO = 0.98  # A round above this share of the smallest so far has stalled.
 _MAX_STALLED_ROUND_COUNT = 3
+_MAX_OVERLAPPED_ROUND_S = 0.5  # The end of a longer round is hard to predict.
 _WRITE_DURATION_S = 0.002  # How soon a stream yields the link to a paused guest.
 _MIN_WRITE_BYTES, _MAX_WRITE_BYTES = 64 << 10, 256 << 10
 # Stays in the CPU's cache, and lets both ends work in parallel on a small round. Only the first
@@ -134,8 +135,8 @@ class Precopy:
     async def _copy_later_rounds(self, max_throttle_ratio: float) -> None:
         slow_count = stalled_count = 0
         smallest_size = self._round_size
+        pages = await self._scan_for_round()
         for remaining_round_count in reversed(range(MAX_ROUND_COUNT)):
-            pages = await self._scan_for_round()
             size, remaining_s = pages.data_size, pages.data_size / self.bytes_per_s
             # The round that fills the cache is no faster, but those after it are.
             is_comparable = not self.cache_size or self._cached_round_count > 1
@@ -150,9 +151,32 @@ class Precopy:
             if is_final and remaining_s > MAX_FINAL_COPY_S:
                 self._report_progress(self.copied_size / MIB)
                 raise self._describe_divergence(size)
-            await self._copy_round(pages)
             if remaining_s <= (MAX_FINAL_COPY_S if is_slow or is_final else TARGET_FINAL_COPY_S):
+                await self._copy_round(pages)
                 return
+            pages = await self._copy_round_and_scan(pages, remaining_s)
+
+    async def _copy_round_and_scan(self, pages: PageSet, expected_s: float) -> PageSet:
+        """Copy `pages`, and return those of the next round.
+
+        The link idles during a scan, which would keep a busy guest's short rounds from shrinking.
+        So the scan ends with the round. A page written after its reset is at worst sent twice.
+        """
+        if not self._processes or not self._scan_s < expected_s < _MAX_OVERLAPPED_ROUND_S:
+            await self._copy_round(pages)
+            return await self._scan_for_round()
+
+        async def scan_near_the_end() -> PageSet:
+            await wait_for_event(is_copied, expected_s - self._scan_s)
+            return await self._scan_for_round()
+
+        async def copy_round() -> PageSet:
+            await self._copy_round(pages)
+            is_copied.set()
+            return pages
+
+        is_copied = asyncio.Event()
+        return (await gather_or_cancel([copy_round(), scan_near_the_end()]))[1]
 
     async def _scan_for_round(self) -> PageSet:
         """The caller must copy the result, or abort the migration."""
