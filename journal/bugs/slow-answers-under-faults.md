@@ -17,6 +17,7 @@ not the one that showed the six answers.
 one connection and one answer. The API cannot know the first two, and HAProxy's configuration bounds only each one. A sum below 5 s would leave less than
 the 3.5 s that a planned move of the primary needs, and so fail requests in every upgrade to shorten a rare refusal. For the hosts,
 `conductor/reachability.py` already extends heartbeats for 15 s while handshakes are queued; at 4,000 hosts the survivors' CPUs were saturated for
-20 to 30 s. That needs one connection for each host in place of four, which was not built.
+20 to 30 s. Release 5 has [one connection for each host](../design/host-connections.md), and in one run no host of 10,000 was unreachable.
+Its slowest request took 5.02 s: the proxy's timeout of 4 s, and the client's retry after 1 s.
 
 **Tests.** `tests/lab/test_open_bugs.py`, `test_every_answer_takes_...` and `test_lost_control_node_...`. The second has not run.

@@ -65,3 +65,45 @@ Costs: 11 more database connections for each process, smaller batches of reports
 A notification names the changed nodes, and their watchers load their state at once. One query a second still covers lost notifications. It returns only the rows whose `xmin`
 is recent, but PostgreSQL scans `node_state` for them. An index would need a column that makes every update of that table non-HOT, and a check at each watch's
 timeout would be 2,000 lookups a second at 10,000 hosts. Routes come in pages of 5,000 from version 5 on.
+
+## What each change gains by itself
+
+`benchmarks.reconnection --hosts 2000`, on 8 CPUs of a busy machine, with the four variants in turn. No run had an unreachable host. "Switch" is that of three conductors in
+a row. It ends when the last connection is closed, so the time until each has a reply again follows it.
+
+| Variant | Switch, s | Then every reply, s | After a kill, s | Idle conductors, cores | Idle database, cores |
+|---|---|---|---|---|---|
+| Release 4, one process | 15.1, 12.0, 12.5 | 1.6, 1.6, 1.6 | 4.8, 4.5, 4.3 | 0.57, 0.53, 0.57 | 0.18, 0.17, 0.17 |
+| Three processes alone | 2.4, 2.7, 2.7 | 3.7, 2.8, 3.4 | 3.4, 2.6, 2.6 | 0.71, 0.69, 0.74 | 0.21, 0.20, 0.19 |
+| The relay alone | 0.4, 0.3, 0.4 | 2.3, 2.6, 2.5 | 1.8, 3.0, 1.8 | 0.28, 0.28, 0.26 | 0.16, 0.17, 0.15 |
+| The relay and sessions | 0.4, 0.4, 0.4 | 2.3, 2.7, 2.3 | 1.8, 1.7, 1.8 | 0.27, 0.28, 0.22 | 0.03, 0.03, 0.02 |
+
+The members used 0.74 to 1.01 cores in every variant.
+
+Under a snapshot of 60 s at 2,000 hollow hosts, the heartbeats' tables grew from 3.4 to 38.4 MiB with release 4, and from 3.4 to 3.6 MiB with release 5 (one run each).
+The changes to watches and to routes were not timed apart.
+
+## Whole runs
+
+`benchmarks.scale`, from release 5 to a patch of it, with a limit of 40 and 2,000 requests/s, on an otherwise idle machine of 32 cores. One run each, with every other change
+of 0.3.0 up to then. The figures of 0.2.1 are from 9 to 12 CPUs and 500 requests/s, so they show only the direction. No request failed.
+
+| Hosts | Upgrade, s | Target | 0.2.1 | Preflight, staging, control nodes, hosts and the rest, s | Read p99 before and in it, ms |
+|---|---|---|---|---|---|
+| 2,000 | **34.8** | 20 | 48 | 3, 7, under 1, 25 | 14, 18 |
+| 4,000 | **78.8** | 40 | 107 | 4, 17, 3, 55 | 19, 25 |
+
+The leader used 0.97 cores in both. A host's maintenance took 105 to 115 ms at the median, so at 75 to 80 hosts a second only 9 of the 40 slots were in use.
+With all of them, the hosts would take 5 and 12 s. So what limits now is the leader's CPU time, about 12 ms for each host, and then staging.
+
+| 10,000 hosts, 225,000 guests | Unreachable hosts | Other figures |
+|---|---|---|
+| Steady | 0 | Conductors 2.6 cores, PostgreSQL 3.3; read p99 28 ms |
+| All conductors stopped for 10 s | 28, in one sample | None from 4.1 s after they continued |
+| A control node's power loss | **0** (0.2.1: 3,501) | Slowest failed attempt 4.0 s, the proxy's timeout; 5.02 s with the client's retry after 1 s |
+
+**No upgrade of 10,000 hosts has finished.** The one attempt preceded the cheaper relay. Its machine lost 4 cores to its host, and it paused for unreachable members in the preflight
+and in staging, where it was stopped after 400 s. The hollow hosts share the CPUs with the control plane, so that run does not show which side was late.
+
+The other runs, on 8 CPUs of a busy machine: 600 hosts in 18.7 s (release 4: 25.4 s), and 2,000 in 74.4 and 69.2 s. The first of those two, also before the cheaper relay, had 59 hosts
+unreachable for a moment, and the cause was not isolated. A run of 1,000 paused at its end on a defect of the hollow hosts. Losses at 1,000 and 2,000 and a stall at 2,000 left no host unreachable.
