@@ -26,6 +26,10 @@ the CPUs waited for the disk a third of the time. An earlier run of `8e8b3d18`, 
 
 While the guests start, at 55 a second, 63% of the CPUs are idle. The same guests on 20 kernels start in 53 s with the same storage and database, so the limit is probably a lock of the one kernel. Stopping leaves 85% idle.
 
+Samples of the blocked tasks' kernel stacks, in a lab of 80 hosts and 1,800 guests on a shared machine, name it: the global lock for network configuration (RTNL). Starting guests wait in
+`rtnl_newlink`, `__tun_chr_ioctl` and `inet_rtm_newroute`. The stop, of 12.7 s, waits in `rtnl_newlink` and `tun_chr_close`. Real hosts do not share that lock, so only the lab would gain from fewer
+netlink requests for each guest. Not tried: making the taps persistent before the stop, so that the kernel deletes many namespaces' devices together; and booting the hosts while the database is seeded, for 10 s.
+
 A small lab has little left. Of `smoke.toml`'s 16 s, the database's seed and the bundles take 1.4 s side by side, the services 2.2 s, the network nodes' delay before their first traffic 2 s, the scenario's
 warm-up 3 s, the upgrade 2.5 s, and the final checks 2.5 s, of which one probe of a closed port waits for 1 s.
 
@@ -34,5 +38,15 @@ warm-up 3 s, the upgrade 2.5 s, and the final checks 2.5 s, of which one probe o
 A fleet with two hosts of over 120 guests was `invalid`, because 136 guests lacked fast probes. That scenario was not kept, and the result was not reproduced on idle CPUs. `uneven-hosts.toml`, with two hosts of 125,
 passed once on eight shared CPUs before any change. With two consecutive hosts of 135 it failed twice there, and all guests of one lacked pings from another guest, because the CPUs were saturated.
 
-Two causes were read from the code and removed. The number of shards followed the *mean* guests of a host, and now follows the densest hosts. And a host's fast probes began one maintenance before its own, about 70 ms,
-whatever its size. They now begin 2 ms earlier for each guest.
+Two possible causes were read from the code:
+
+- **The number of shards followed the mean guests of a host.** It now follows the densest hosts. Its gain by itself was not measured.
+- **A host's fast probes begin only one maintenance before its own.** Beginning 2 ms earlier for each guest made things worse, and was reverted. The probes of a dense host then loaded the
+  CPUs during several other hosts' handoffs. Alternated on eight CPUs of a busy machine, where a time limit cut off the third pair:
+
+| `uneven-hosts.toml` | Result | Makespan, s | Median host, ms | Pings |
+|---|---|---|---|---|
+| One maintenance ahead (kept) | pass, pass | 10.6, 9.6 | 92, 93 | 159,000, 135,000 |
+| 2 ms for each guest (`c95f577d`) | invalid, fail | 21.9, 26.2 | 594, 787 | 477,000, 592,000 |
+
+A single run before these also failed with that change. The one-machine runs above, and run 5 of [the second table](time-table-2.md), still had it. It affects hosts of over 25 guests, so their upgrades may be slower for it.

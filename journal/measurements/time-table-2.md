@@ -9,6 +9,7 @@ redesigned. Each was measured on one machine. Do they hold on separate machines 
 
 Commit `382789b8`, on a new set of 39 machines of the same sizes. Both scenarios were copied with `releases = [5, "5.0.1"]`, so that the cloud ran at cap 5
 throughout. That release has no backfill. The drain also had `waiting_interval_ms = 100`. It had neither copies ahead nor a failure budget.
+The handoff's fast probes began earlier than in the first table, which [slowed a smaller lab](lab-run-time.md#dense-hosts) and was reverted.
 
 **These machines were much noisier:** the racks' machines lost 12% and 19% of their CPU time in the mean, against 5% and 9%, and single ones up to 50%. None was replaced. With one run
 each, the differences from the first table show neither a gain nor a loss.

@@ -157,21 +157,6 @@ def test_fast_probes_run_ahead_of_maintenance_and_stop_after_it():
     assert selector.compute_settings(1) == {}
 
 
-def test_fast_probes_of_a_dense_host_begin_further_ahead():
-    selector = ProbeSelector(0.01, seed=1)
-    hosts = tuple(f"host-{index}" for index in range(6))
-    selector.update_guests({f"sparse-{host}": [host] for host in hosts})
-    selector.update_guests({f"dense-{index}": ["host-4"] for index in range(125)})
-    plan = replace(create_plan(), steps=(PlanStep("role", "host"),))
-    selector.apply_event(records.OperationStarted(plan, 0))
-    selector.apply_event(records.UpcomingNodes("host", hosts))
-
-    settings = selector.compute_settings(0)
-
-    assert all(settings[f"dense-{index}"].from_peer for index in range(125))
-    assert [host for host in hosts[:4] if settings[f"sparse-{host}"].from_peer] == ["host-0"]
-
-
 def test_waiting_interval_leaves_migrating_guests_their_fast_probes():
     selector = ProbeSelector(0.01, seed=1, waiting_interval_ms=100)
     selector.update_guests({"waiting": ["host-0"], "migrating": ["host-0"]})

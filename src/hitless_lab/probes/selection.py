@@ -8,7 +8,7 @@ run invalid if a handoff that it finds in the process table was not covered.
 import itertools
 import random
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Mapping
 
 from hitless.orchestrator.model import records
@@ -22,10 +22,6 @@ from hitless_lab.probes.shard import ProbeSetting
 # late announcement leaves no gap in the evidence.
 LOOKAHEAD_HOST_COUNT = 4
 LOOKAHEAD_INTERVAL_S = 0.05
-# Starting a guest's clock samples and its prober takes three requests. A dense host needs longer
-# for them than the maintenance before its own lasts, so its fast probes begin further ahead.
-PROBE_START_S_PER_GUEST = 0.002
-_PACE_SAMPLE_SIZE, _INITIAL_PACE_S = 8, 0.05
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
 # the hypervisor's relay, and measure its queue instead of the handoff (journal/design/checker.md).
 FINE_SAMPLE_SIZE = 4
@@ -66,8 +62,6 @@ class ProbeSelector:
         self._recent_settings: dict[str, tuple[ProbeSetting, float]] = {}
         self._waiting_nodes: dict[str, set[str]] = defaultdict(set)  # By the name of their step.
         self._holding = False
-        self._host_start_times: dict[str, float] = {}
-        self._host_durations_s = deque([_INITIAL_PACE_S], _PACE_SAMPLE_SIZE)  # Of recent handoffs.
         # Nodes that a fault put on an earlier release, whose second upgrade no step announces.
         self.reverted_network_nodes: set[str] = set()
         self.reverted_hosts: set[str] = set()
@@ -91,8 +85,6 @@ class ProbeSelector:
             for fault_id, fault in self.feed_faults.items()
             if time.time() < get_fault_end(fault) + FEED_RECOVERY_S
         }
-        if isinstance(event, records.Entry):
-            self._measure_pace(event)
         match event.record if isinstance(event, records.Entry) else event:
             case records.OperationStarted(plan=plan):
                 self._plan, self._holding = plan, False
@@ -145,7 +137,7 @@ class ProbeSelector:
         if self._is_role_near("host"):
             waiting, limit = self._list_waiting_hosts(), self._get_host_limit()
             lookahead_hosts = waiting[limit : limit + LOOKAHEAD_HOST_COUNT]
-            next_hosts = [*self._starting_hosts, *self._list_imminent_hosts(waiting, limit)]
+            next_hosts = [*self._starting_hosts, *waiting[:limit]]
             if self.feed_faults:
                 next_hosts += lookahead_hosts
             for host in lookahead_hosts:
@@ -192,24 +184,6 @@ class ProbeSelector:
         """Return the guests of the hosts that are in maintenance or next."""
         hosts = (*self._roles_in_maintenance, *self._upcoming_hosts[:1])
         return sorted(guest for host in hosts for guest in self._guests_by_host.get(host, ()))
-
-    def _measure_pace(self, entry: records.Entry) -> None:
-        match entry.record:
-            case records.MaintenanceStarted(node=node, role="host"):
-                self._host_start_times[node] = entry.time
-            case records.MaintenanceEnded(node=node) if node in self._host_start_times:
-                self._host_durations_s.append(entry.time - self._host_start_times.pop(node))
-
-    def _list_imminent_hosts(self, waiting: list[str], limit: int) -> list[str]:
-        """Return the hosts that can enter maintenance before their probes would have started."""
-        pace_s = max(min(self._host_durations_s), SAMPLING_INTERVAL_S)
-        return [
-            host
-            for index, host in enumerate(waiting[: limit * (1 + 2 * LOOKAHEAD_HOST_COUNT)])
-            if index // limit * pace_s
-            <= PROBE_START_S_PER_GUEST
-            * len(self._guests_by_host.get(host, set()) - self.coarse_ids)
-        ]
 
     def _get_host_limit(self) -> int:
         return self._plan.policy.max_hosts_in_maintenance if self._plan else 1
