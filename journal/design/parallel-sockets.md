@@ -39,7 +39,7 @@ hypervisor search all descriptors for UDP sockets to enlarge. It now stops at th
 inside the pause, each time for an RCU grace period, and now grows before. The two were not timed separately.
 
 After both, on the shared machine: one switchover of 282 ms, and in the benchmark one migration with a round trip of 346 ms and two aborts after 372 and
-379 ms, as other work began. **10,000 connections are therefore possible but not dependable.** The two parallel phases are 70% of what remains.
+379 ms, as other work began. Six more all switched, with 283 to 325 ms. **10,000 connections are therefore possible but not dependable.** The two parallel phases are 70% of what remains.
 
 ## Typed state
 
