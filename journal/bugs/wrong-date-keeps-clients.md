@@ -13,3 +13,7 @@ reaches no API and no database answer 404 on its health port. Requests still go 
 
 **Test.** `tests/lab/test_isolated_control_node.py`, which times out without the fix. In the rerun of the find's script the longest
 gap was 2.3 s, and no new connection was refused.
+
+**One later timeout of that test**, in a full CI run; 12 repeats passed, and the lab's logs were gone. A possible cause, not confirmed: HAProxy's checks resume their TLS sessions,
+which was observed, and a resumed session verifies no certificate. A ticket that arrives just after the clock's step would then keep one check passing, and the node would not
+count as cut off. The checks of the own and the other APIs now have `no-ssl-reuse`, at three full handshakes a second.

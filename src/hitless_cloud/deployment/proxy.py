@@ -116,7 +116,7 @@ backend refusals
 backend own_database
     mode http
     option httpchk GET /health/database
-    server api {own_server} fall 3 fastinter 200ms
+    server api {own_server} no-ssl-reuse fall 3 fastinter 200ms
 
 backend other_apis
     mode http
@@ -160,8 +160,10 @@ def format_proxy_config(
         f"server {peer.name} {peer.format_endpoint(PROXY_PORT, 'public')} ssl verify none fall 1"
         for peer in others
     ]
+    # A resumed TLS session verifies no certificate, so its check could pass with a wrong date.
     other_apis = [
-        f"server {peer.name} {format_server(peer, API_PORT)} fastinter 200ms" for peer in others
+        f"server {peer.name} {format_server(peer, API_PORT)} no-ssl-reuse fastinter 200ms"
+        for peer in others
     ]
     servers = [
         f"server {peer.name} {format_server(peer, API_PORT)}"
