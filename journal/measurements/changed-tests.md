@@ -17,6 +17,8 @@ Each was reproduced once at abe0d52a, with the steps of the earlier test. Both e
 
 The second pause, and that for diverged histories, also show the remedy "Run `hitless resume`", although `needs_resume` is false.
 
+The first regression and that remedy have since been fixed, and the test's wait is gone. The second is [a known issue](../bugs/restore-without-headers.md).
+
 ## Checker rules that became weaker
 
 | Rule | New exception | Assessment |

@@ -433,7 +433,6 @@ async def test_cordon_of_a_deferred_node_is_recovered_when_it_returns(
     await server.wait_for_recovery()
     await server.restart()
     await fleet.agents["node-1"].start()
-    await wait_until(lambda: server.leader.environment.driver.get_saved_cordons("node-1"))
     assert (await server.get_cordons())["node-1"] == (expected,)
     await server.manual.uncordon_host("node-1", actor="test")
     assert fleet.list_events("node-1")[-1] == "1 host.uncordon"

@@ -7,10 +7,12 @@ from hitless.orchestrator.runtime.recovery import exchange
 from tests.drivers.test_static import POLICY
 from tests.drivers.test_static_recovery import (
     count_step_runs,
+    delete_headers,
     get_header_path,
     read_header,
     server,  # noqa: F401
 )
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 # ruff: noqa: F811
@@ -111,3 +113,19 @@ async def test_node_that_has_just_returned_is_uncordoned_with_its_command(
     await server.manual.uncordon_host("node-1", actor="test")
     assert (await server.get_cordons())["node-1"] == ()
     assert fleet.list_events("node-1")[-1] == "1 host.uncordon"
+
+
+@mark_known_issue("restore-without-headers")
+async def test_old_backup_in_an_intact_database_can_roll_back_without_headers(fleet, server):
+    backup = await server.create_backup()
+    await server.apply("ready_to_finalize")
+    await server.stop()
+    delete_headers(fleet)
+    await server.restore_backup(backup)
+    status = await wait_until(
+        lambda: (status := server.leader.get_status()).state == "paused" and status
+    )
+    with expect_known_issue():
+        assert status.can_roll_back
+    await server.roll_back()
+    assert (fleet.count_runs("expand"), fleet.count_runs("expand.undo")) == (1, 1)

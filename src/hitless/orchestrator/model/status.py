@@ -46,6 +46,7 @@ _UNPAUSED_REMEDIES: dict[PauseReason, str] = {
     "step_failed": "Fix the cause (a node's log has more), then try again.",
     "guest_probe_failed": "Check the guests, then try again.",
     "signal_failed": "Correct the cause, then try again.",
+    "journal_restored": "Correct what the detail names. The leader then recovers by itself.",
     "insufficient_capacity": "Add a host to the pool, free memory in it, or run"
     " `hitless host uncordon HOST` for a host that `hitless host list` shows as cordoned.",
     "migration_not_converging": "Try again when the guest writes less.",

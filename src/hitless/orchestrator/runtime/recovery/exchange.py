@@ -126,6 +126,25 @@ class HeaderExchange:
         if self.is_writable and node not in self._failed_nodes:
             await self._update_node(node)
 
+    async def read_returned_nodes(self) -> None:
+        """Recover the saved cordons of the nodes that were silent in a recovery, if they answer."""
+
+        async def read_node(node: str) -> None:
+            if not self._locks[node].locked():
+                await self._call_node(self._compare_header, node)
+            else:  # Further attempts would queue up behind a silent node.
+                async with self._locks[node]:
+                    pass
+
+        unread = self._state.recovery.unread_nodes.difference(self._stored)
+        attempts = [
+            self._witness_calls.spawn(read_node(node))
+            for node in sorted(unread if self.is_writable else ())
+            if self._driver.get_saved_cordons(node) is not None
+        ]
+        if attempts:
+            await asyncio.wait(attempts, timeout=_SLOW_WITNESS_TIMEOUT_S)
+
     def list_added_cordons(self, node: str) -> set[str]:
         """Return the owners that `node` has gained while its header could not be written."""
         saved = self._driver.get_saved_cordons(node) or ()

@@ -1,7 +1,7 @@
 """Proxies of the driver and the node agents, which save the headers before each effect."""
 
 import functools
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
 from hitless.orchestrator.driver import Driver, Move
@@ -42,6 +42,10 @@ class GuardedDriver:
         if name in _FLEET_STEPS:
             return functools.partial(self._run_step, name)
         return getattr(self._driver, name)
+
+    async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
+        await self._exchange.read_returned_nodes()
+        return await self._driver.list_hosts(known_revisions)
 
     async def cordon(self, node: str, owner: str) -> Host | None:
         return await self._change_cordon(node, owner, lambda: self._driver.cordon(node, owner))

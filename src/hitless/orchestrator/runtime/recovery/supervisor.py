@@ -114,7 +114,7 @@ class Recovery:
     def add_to_status(self, status: Status) -> Status:
         if self._blocker is None or self._state.get_unfinished_operation():
             return status
-        blockers = (*describe_blockers([self._blocker]), *status.blockers)
+        blockers = (*describe_blockers([self._blocker], is_pause=False), *status.blockers)
         fields = (status.sequence, status.epoch, status.time, status.version, blockers)
         return Status("paused", *fields, next_command="hitless release list")
 
