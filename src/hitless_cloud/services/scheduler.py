@@ -50,7 +50,7 @@ async def schedule_guests(
 
 
 async def _apply_change(
-    database: Database, apply: Callable[[LedgerChange], Awaitable[None]]
+    database: Database, apply: Callable[[LedgerChange], Awaitable[object]]
 ) -> None:
     async with (
         database.transaction(first_sql=SHARED_LOCK_SQL) as connection,

@@ -23,7 +23,9 @@ class GroupCommitter(Generic[BatchT]):
         begin_transaction: BeginTransaction,
         create_batch: Callable[[], BatchT],
         apply_batch: Callable[[LedgerChange, BatchT], Awaitable[None]],
+        lock_sql: str = SHARED_LOCK_SQL,
     ) -> None:
+        self._lock_sql = lock_sql
         self._begin_transaction = begin_transaction
         self._create_batch = create_batch
         self._apply_batch = apply_batch
@@ -51,7 +53,7 @@ class GroupCommitter(Generic[BatchT]):
         # The outer stack ends last, so the commit lock lasts until the transaction has ended.
         async with contextlib.AsyncExitStack() as locks, contextlib.AsyncExitStack() as stack:
             try:
-                transaction = self._begin_transaction(first_sql=SHARED_LOCK_SQL)
+                transaction = self._begin_transaction(first_sql=self._lock_sql)
                 connection = await stack.enter_async_context(transaction)
                 await locks.enter_async_context(self._commit_lock)
             finally:

@@ -155,13 +155,13 @@ async def cancel_reservations(change: LedgerChange, detail: str) -> None:
             migration.request_abort("cancelled", detail)
 
 
-async def advance_due_migrations(change: LedgerChange) -> None:
+async def advance_due_migrations(change: LedgerChange) -> bool:
     """Move the routes that waited for a destination's rules, and complete the confirmed ones.
 
-    No later statement of the transaction may use a migration or a guest.
+    Returns whether any was due. No later statement may use a migration or a guest.
     """
-    with edit_locked(change, await _lock_matching(change, _IS_DUE)):
-        pass
+    with edit_locked(change, await _lock_matching(change, _IS_DUE)) as migrations:
+        return bool(migrations)
 
 
 async def _lock_matching(

@@ -21,7 +21,7 @@ from hitless_cloud.services.messages import (
 )
 from hitless_cloud.services.store import history, ledger, migrations, routes, unverified_exits
 from hitless_cloud.services.store.group_commit import GroupCommitter
-from hitless_cloud.services.store.transactions import LEDGER_LOCK_KEY, LedgerChange
+from hitless_cloud.services.store.transactions import LEDGER_LOCK_KEY, SHARED_LOCK_SQL, LedgerChange
 
 # A report can arrive after a later one, so a state only advances. `_record_exits` ends a
 # running guest.
@@ -101,6 +101,10 @@ WITH recorded AS (
 SELECT EXISTS (SELECT FROM guests WHERE unrouted_since IS NOT NULL),
     EXISTS (SELECT FROM migrations WHERE NOT finished AND phase = 'switched'), {BARRIER_CALL}"""
 
+# Every network node's report finds the same migrations. Without turns, each conductor would lock
+# their guests again for a whole commit, ahead of these guests' next reports.
+_LOCK_DUE_MIGRATIONS_SQL = f"{SHARED_LOCK_SQL}; SELECT pg_advisory_xact_lock({0x647565})"  # "due"
+
 _CHANGES_GUESTS_SQL = """
 SELECT FROM guests g
 JOIN unnest($2::uuid[], $3::text[], $4::float8[], $5::float8[]) r (id, state, rate, size) USING (id)
@@ -170,7 +174,7 @@ class ReportRecorder:
             begin, object, lambda change, _: routes.mark_routed_guests(change)
         )
         self._due_migrations = GroupCommitter(
-            begin, object, lambda change, _: migrations.advance_due_migrations(change)
+            begin, object, _advance_in_turn, _LOCK_DUE_MIGRATIONS_SQL
         )
 
     async def record_report(self, node: str, report: Report) -> None:
@@ -232,6 +236,12 @@ class ReportRecorder:
     async def _advance_due_migrations(self) -> None:
         with contextlib.suppress(ConnectionError):  # The schedulers repeat it within a second.
             await self._due_migrations.commit_change(lambda _: None)
+
+
+async def _advance_in_turn(change: LedgerChange, _: object) -> None:
+    if not await migrations.advance_due_migrations(change):
+        # Nothing was written, so the next turn need not wait for this one's barrier.
+        change.connection.commit_statements.append("ROLLBACK AND CHAIN")
 
 
 async def _record_batch(change: LedgerChange, batch: ReportBatch) -> None:

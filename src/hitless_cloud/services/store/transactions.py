@@ -6,6 +6,7 @@ Locks are taken in this order:
    no lock of step 2. So does every transaction of hitless 0.2.1. All others share it.
 2. The claim lock of each host that gains a claim or a cordon, and of each anti-affinity group that
    gains a host, in one statement. Releasing a claim breaks no rule, and needs neither.
+   Or instead, the lock with which conductors take turns at completing migrations.
 3. Rows of `servers`, then of `guests` in ID order and in one statement. A guest's lock covers its
    migration and its route.
 4. Rows of `volumes`.
