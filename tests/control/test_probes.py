@@ -1,5 +1,6 @@
 """The probe guests in the ledger, and the attribution of lost probes."""
 
+import msgspec
 import pytest
 
 from hitless_cloud.driver.probes.flows import Flow, list_network_flows
@@ -7,6 +8,7 @@ from hitless_cloud.driver.probes.packets import Hop, Probe, is_reply_to
 from hitless_cloud.driver.probes.paths import LossAttribution, Passage, detect_stalls
 from hitless_cloud.driver.probes.timeouts import AdaptiveTimeout
 from hitless_cloud.linux import packets
+from hitless_cloud.services.checks import PROBE_QUERY, ConductorProbe
 from hitless_cloud.services.scheduler import schedule_guests
 from hitless_cloud.services.store import operations, probes
 from tests.support.control_plane import cordon_node
@@ -123,3 +125,17 @@ def test_only_the_probed_port_answers_a_probe():
     later_fragment = reply[:6] + (178).to_bytes(2) + reply[8:]
     candidates = reply, other_port, later_fragment, packets.build_udp_datagram(guest, prober, b"")
     assert [is_reply_to(probe, packet) for packet in candidates] == [True, False, False, False]
+
+
+async def test_writing_probe_of_a_conductor_changes_no_row(cloud):
+    guest_id = await cloud.run_server(await cloud.add_node("host-0"))
+    before = await cloud.database.fetch("SELECT xmin::text, * FROM guests")
+    probe = msgspec.msgpack.encode(ConductorProbe("host-0", guest_id, is_writing=True))
+
+    guest, port = msgspec.msgpack.decode(await cloud.conductor.answer_query(PROBE_QUERY, probe))
+
+    assert guest["guest_id"] == port["guest_id"] == guest_id
+    assert await cloud.database.fetch("SELECT xmin::text, * FROM guests") == before
+    assert await cloud.database.fetch_value(
+        "SELECT xmax::text <> '0' FROM guests"
+    )  # It was locked.

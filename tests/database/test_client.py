@@ -269,3 +269,24 @@ async def test_lock_timeout_at_the_commit_can_be_retried(database):
             async with database.transaction(timeout_s=30) as connection:
                 await connection.execute("SET LOCAL lock_timeout = 30")
                 await connection.execute("INSERT INTO names VALUES ('a')")
+
+
+async def test_statement_that_fails_at_the_commit_has_no_effect_and_notifies_nobody(database):
+    payloads = []
+    database.listen("changes", payloads.append)
+    await wait_until(lambda: payloads)
+
+    async def insert_item(key):
+        async with database.transaction() as connection:
+            await connection.execute("INSERT INTO items VALUES ($1)", key)
+            connection.commit_statements.append("LOCK items IN EXCLUSIVE MODE NOWAIT")
+            connection.commit_notifications.append(("changes", [str(key)]))
+
+    async with database.transaction() as holder:
+        await holder.execute("LOCK items IN ROW SHARE MODE")
+        with pytest.raises(LockTimeoutError):
+            await insert_item(1)
+    await insert_item(2)
+
+    assert await wait_until(lambda: payloads[1:]) == ["2"]
+    assert await database.fetch("TABLE items") == [(2,)]

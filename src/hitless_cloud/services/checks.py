@@ -33,7 +33,7 @@ class CheckReply(Strict, frozen=True):
 class ConductorProbe(Strict, frozen=True):
     host: str
     guest_id: str  # Of a probe guest on `host`.
-    is_writing: bool  # The report goes through a transaction with the ledger's lock.
+    is_writing: bool  # A further report goes through a transaction of the ledger.
 
 
 def find_stopped_ids(problems: Iterable[str], state: Literal["exited", "absent"]) -> set[str]:

@@ -28,7 +28,7 @@ from hitless_cloud.services.store import probes
 # 1% of errors in writes alone is then 9 failures in 30 s.
 _CYCLE_INTERVAL_S = 1 / 30
 _ROUTE_REFRESH_CYCLE_COUNT = 150
-_RESOURCE_CYCLE_COUNT = 30  # The deletion of a volume takes the ledger's lock.
+_RESOURCE_CYCLE_COUNT = 30  # The deletion of a volume changes the ledger.
 _RESOURCES: tuple[tuple[str, dict[str, object]], ...] = (
     ("/v1/volumes", {"size_gb": 1}),
     ("/v1/groups", {"scope": "rack"}),

@@ -17,7 +17,7 @@ from hitless_cloud.services.checks import PROBE_QUERY, ConductorProbe
 _INTERVAL_S = 0.1  # Each probe is four requests.
 _SUPPORT_INTERVAL_S = 0.5
 _TIMEOUT_S = 3.0
-_WRITING_PROBE_PERIOD = 5  # A write takes the ledger's lock.
+_WRITING_PROBE_PERIOD = 5  # A write takes locks in the ledger.
 
 
 class _Volume(msgspec.Struct):

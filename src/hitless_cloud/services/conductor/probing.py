@@ -8,11 +8,18 @@ from hitless.rpc.peer import Frame, FrameKind, Handler, Peer
 from hitless.rpc.tls import Identity
 from hitless_cloud.compat.codec import Codec, ReplyT, Request
 from hitless_cloud.services.checks import ConductorProbe
-from hitless_cloud.services.messages import ReportPorts, WatchHost, WatchPorts
+from hitless_cloud.services.messages import (
+    GuestReport,
+    MigrationReport,
+    ReportGuests,
+    ReportPorts,
+    WatchHost,
+    WatchPorts,
+)
 
 
 async def run_probe(handler: Handler, codec: Codec, version: int, probe: ConductorProbe) -> bytes:
-    """Return the guest's GuestSpec and Port as an agent gets them. The report changes no row."""
+    """Return the guest's GuestSpec and Port as an agent gets them. The reports change no row."""
     peer = Peer()
     peer.identity = Identity(probe.host, "host")
 
@@ -25,7 +32,14 @@ async def run_probe(handler: Handler, codec: Codec, version: int, probe: Conduct
     # Answered only once this conductor has noticed the host's latest change.
     state = await send_request(WatchHost(state.revision - 1))
     ports = (await send_request(WatchPorts(-1))).ports
-    await send_request(ReportPorts({} if probe.is_writing else {probe.guest_id: 0}))
+    await send_request(ReportPorts({probe.guest_id: 0}))
+    if (
+        probe.is_writing
+    ):  # A probe guest never migrates, so the transaction finds nothing to change.
+        progress = MigrationReport(probe.guest_id, "listening")
+        await send_request(
+            ReportGuests((GuestReport(probe.guest_id, "incoming", migration=progress),))
+        )
     guest = next((item for item in state.guests if item.guest_id == probe.guest_id), None)
     port = next((item for item in ports if item.guest_id == probe.guest_id), None)
     if guest is None or port is None:
