@@ -52,6 +52,52 @@ whatever the load. 260 to 1,000 hollow hosts, the median of one run each:
 | A reservation holds its locks for 5 round trips instead of 8 (and 1,000 hosts instead of 260) | 57 | 132 |
 | A batch of reads is admitted as one request | | 109 |
 
+## Each change alone
+
+The same method: round trips of 20 ms, 1,000 hollow hosts, 100 in flight for 15 s, on 8 shared CPUs. Every run is listed.
+
+| Code | Migrations a second | Median, in round trips | Calls repeated after a timeout |
+|---|---|---|---|
+| Before | 5.1, 6.6 | 565, 521 | 383, 365 |
+| Only the new locks and notifications, with the conductor's workers | 25.9 | 148 | 2 |
+| Everything | 38.3, 44.9 | 102, 92 | 0, 0 |
+| Everything, but the ledger's lock is exclusive | 13.6, 13.6 | 265, 233 | 41, 101 |
+| Everything, but `NOTIFY` is inside the transaction | 30.3, 32.2 | 133, 126 | 1, 0 |
+
+So the locks gain 3 times, the notifications 1.3 times, and the later work on round trips 1.6 times.
+
+## At full size
+
+One run on 32 CPUs, with 2,000 hollow hosts, 12 conductor processes and 2,000 requests/s: 167 migrations a second with 100 in flight, 200 with 400, and a median of
+854 ms with round trips of 4.2 ms. **Both targets, 500 and 300 ms, are missed.** The control nodes used 13 CPUs. Sampled sessions, with 100 in flight:
+
+| Waiting for | Sessions |
+|---|---|
+| The WAL's write or a standby, for the barriers of state loads and registration checks | 10.3 |
+| Guests' rows, behind other conductors that completed the same migrations | 6.5 |
+| `route_clock` or `node_state`, at the commit | 1.3 |
+
+A plain read took 15 ms then, and 4 ms before: the three databases share one virtual disk. A migration's path has about 15 commits and barriers in a row, and more with
+its waits for batches and locks.
+
+Afterwards, conductors were made to take turns at completing migrations, and a turn that finds nothing releases its lock before its barrier. On 8 shared CPUs with
+1,200 hosts, one run each: 74 to 90 a second, and with round trips of 20 ms 32 to 41. The waits for guests' rows fell from 2.8 sessions to 0.6.
+
+The final code against the old, alternately on an idle machine with 32 CPUs: 2,000 hollow hosts, 2,000 requests/s, 100 in flight, no added delay. The old code ran release 1,
+and the new one release 5, so this includes the conductor's other changes.
+
+| | Before | After |
+|---|---|---|
+| Migrations a second | 106, 129, 134 | 218, 227, 242 |
+| Median, ms | 752, 651, 613 | 399, 372, 372 |
+| PostgreSQL's CPUs, of which the API's load takes about 2.7 | 6.2, 6.5, 6.4 | 8.0, 7.4, 7.8 |
+| Conductors' CPUs | 1.9, 1.9, 2.0 | 3.9, 3.7, 3.9 |
+
+So the gain is 1.8 times where round trips are short, and 7 times where they are 20 ms. A migration still costs about 22 ms of PostgreSQL's CPU, and 14 of a conductor's.
+
+What stands in the way, by those measurements: the registration check belongs in the report's own transaction, which saves a barrier in each of four stages and makes it
+atomic. A network agent is woken in five phases, of which three change its ports. And each load sends a host's whole state, not the guest that changed.
+
 ## Wrong guesses
 
 - **That the ledger was the only limit.** Without the lock, throughput on 8 shared CPUs stayed near 100 a second. Each of five phases makes four agents

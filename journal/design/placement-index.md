@@ -18,4 +18,7 @@ scheduler's samples, and 1,000 creates took 10.4 s. Each round also read every h
 - **Heartbeats are checked for the proposed hosts.** Only if one is unresponsive does the scheduler read all members, since its rack may be down.
 - The search for slow starts read all guests once a second in each scheduler (7 ms at 22,500). Release 5 indexes the `starting` ones.
 
+**Result.** 1,000 creates in a second at 2,000 hollow hosts under 2,000 requests/s, alternately on 32 CPUs. The last one ran after 3.6, 2.4 and 3.8 s before, and after 1.5,
+1.7 and 2.5 s with this and the ledger's other changes. After an upgrade, which spreads the hosts over the conductors' workers, one run took 1.15 s. 7,000 hosts were not measured.
+
 The cache only proposes. The transaction checks each proposal again under the host's and the group's lock ([ledger-locks.md](ledger-locks.md)).

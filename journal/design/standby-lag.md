@@ -21,7 +21,15 @@ would stop an upgrade until `wal_sender_timeout`. A slow one is waited for as lo
 
 **Result.** In the same case, one run: writes stopped for 1.1 s. The backfill took 59 s for 203 MiB of WAL, which is the link's speed.
 
+## The vacuum afterwards
+
+Sampled for three minutes, the lag stayed at 1.1 to 2.5 MiB during the backfill. Half a minute after its end it rose to 27 MiB, which is 7.5 s of that link:
+autovacuum rewrote the table's pages, each with a full image after a checkpoint. `wal_compression = lz4` hardly helped, as the pages are full of UUIDs (59
+against 68 bytes of WAL for each dead row, one run each), and is not used. I guessed that autovacuum's cost delay charges for each full image, so that 20 ms
+instead of 2 would limit it to 4 MB/s. The first pass then ran at 1.7 MiB/s without lag, but the vacuum's end still left 17 MiB (one run), so that is not used either.
+It is [an open bug](../bugs/vacuum-outruns-standby.md).
+
 ## What stays unpaced
 
 PostgreSQL has no way to throttle the WAL of one statement. So these can still leave a slow standby behind: the end of an index build,
-a release's `downgrade.sql`, the rebase after lost commits (it must be atomic), and the autovacuum after a backfill, which only its cost delay limits.
+a release's `downgrade.sql`, the rebase after lost commits (it must be atomic), and autovacuum.

@@ -18,6 +18,7 @@ from tests.control.test_contract import (
     driver,
     session,
 )
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.postgres import run_server
 from tests.support.releases import create_bundle
 from tests.support.waiting import wait_until
@@ -211,3 +212,26 @@ async def test_backfill_waits_for_a_slow_standby_and_not_for_a_stalled_one(
     slow_link.bytes_per_s = 0
     await finish_step(driver, BUNDLE, MIGRATE)
     assert await session.fetchval(LAG_SQL) > 2.5 * standbys.MAX_LAG_BYTES
+
+
+@mark_known_issue("vacuum-outruns-standby", strict=False)
+async def test_vacuum_after_a_backfill_waits_for_a_slow_standby(
+    driver, session, slow_link, postgres_server
+):
+    await session.execute("ALTER TABLE servers SET (autovacuum_enabled = off)")
+    for step in (EXPAND, MIGRATE):
+        await finish_step(driver, BUNDLE, step)
+    await session.execute("CHECKPOINT; ALTER TABLE servers RESET (autovacuum_enabled)")
+    slow_link.bytes_per_s = 1 << 20
+    sql = "SELECT autovacuum_count FROM pg_stat_user_tables WHERE relname = 'servers'"
+
+    await asyncio.to_thread(postgres_server.change_settings, autovacuum_naptime=1)
+    try:
+        await wait_until(lambda: session.fetchval(sql), timeout_s=120)
+        lag_bytes = await session.fetchval(LAG_SQL)
+    finally:
+        slow_link.bytes_per_s = 1e9
+        await asyncio.to_thread(postgres_server.change_settings, autovacuum_naptime=60)
+
+    with expect_known_issue():
+        assert lag_bytes < 2.5 * standbys.MAX_LAG_BYTES
