@@ -115,8 +115,8 @@ The second rate is close to that of the migration into untouched memory above, s
 - **The first rule gave up too early.** It aborted after three rounds that shrank by under 10%. At 78% of 10 GbE the rounds were 152, 139 and 132 MiB,
   and 107 would have fitted. It now aborts after three that are not 2% below the smallest.
 - **The link idled during each scan.** Alone, random writes of 949 MiB/s, 80% of 10 GbE, then stalled twice at 139 and 154 MiB, with rounds at 1,076 to 1,095 MiB/s.
-  A short round now overlaps the next scan. Shared, with a guest of 2 GiB, 897 and 934 MiB/s then converged, with pauses of 132 and 156 ms; without it, 926 had twice, with 162 and 176.
-  So its gain is not proven.
+  A short round now overlaps the next scan. Shared, at 926 to 944 MiB/s, none of three migrations of 4 GiB converged before (219 to 342 MiB remained), and two of three after,
+  with pauses of 168 and 174 ms (117 MiB remained in the third). Those runs were not alternated. Guests of 2 GiB converged twice before and twice after.
   That round rate is 91% of the link, where the planner assumes 95%, and the rate of random writes reads 6 to 9% low. So it admits guests at 80 to 90% that may fail.
 - **On 25 GbE** the lab's guest, one thread that faults on each write, reached only 1,410 MiB/s. That converged twice, with pauses of 100 and 117 ms.
 - **Two processes did not fill 10 GbE with scattered pages**: 970 to 1,070 MiB/s, shared. A page costs the source 5 to 5.8 µs and the destination 2.5.
