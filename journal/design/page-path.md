@@ -117,7 +117,7 @@ The second rate is close to that of the migration into untouched memory above, s
 - **The link idled during each scan.** Alone, random writes of 949 MiB/s, 80% of 10 GbE, then stalled twice at 139 and 154 MiB, with rounds at 1,076 to 1,095 MiB/s.
   A short round now overlaps the next scan. Shared, at 926 to 944 MiB/s, none of three migrations of 4 GiB converged before (219 to 342 MiB remained), and two of three after,
   with pauses of 168 and 174 ms (117 MiB remained in the third). Those runs were not alternated. Guests of 2 GiB converged twice before and twice after.
-  That round rate is 91% of the link, where the planner assumes 95%, and the rate of random writes reads 6 to 9% low. So it admits guests at 80 to 90% that may fail.
+  That round rate is 91% of the link. The planner assumed 95%, and now assumes 91%. The rate of random writes still reads 6 to 9% low, so it admits guests at 80 to 90% whose migration may abort.
 - **On 25 GbE** the lab's guest, one thread that faults on each write, reached only 1,410 MiB/s. That converged twice, with pauses of 100 and 117 ms.
 - **Two processes did not fill 10 GbE with scattered pages**: 970 to 1,070 MiB/s, shared. A page costs the source 5 to 5.8 µs and the destination 2.5.
   So a guest that writes over a quarter of its link gets a process for every 300 MiB/s, and any other for every 600.

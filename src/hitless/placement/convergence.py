@@ -10,7 +10,7 @@ MAX_ROUND_COUNT = 30
 SHRINK_RATIO = 0.9  # A round that leaves more than this share of its size shrinks too slowly.
 MAX_THROTTLE_RATIO = 0.4
 # The limits of the built-in engine (journal/design/page-path.md).
-LINK_EFFICIENCY = 0.95  # The rest is headers, and the gaps between rounds.
+LINK_EFFICIENCY = 0.91  # The rest is headers, and the gaps between rounds.
 MAX_COPY_MIB_PER_S = 4800  # Of one guest, on any link.
 
 
