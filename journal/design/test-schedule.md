@@ -35,5 +35,6 @@ Timed tests never share the machine with untimed ones, and no limit, workload or
 | Commit | Minutes | Result |
 |---|---|---|
 | `c656efbf` | 16.0 | 3 of 3,950 failed, none on a limit in milliseconds |
+| `60e15c16` | 14.8 | All passed |
 
 Two suites at once first shared their ports, since each worker's block followed from its index. That failed a test outside CI. A process now claims its block.
