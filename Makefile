@@ -56,6 +56,7 @@ lint: setup
 test:
 	@scripts/setup.sh chromium dropbear-bin fonts-dejavu-core openssh-client prometheus sqlite3 systemd
 	@rm -f build/cpu-shortage
+	@$(BIN)/python -m compileall -q -j 0 src  # Tests copy src, so no other test may write bytecode there.
 	@$(MAKE) --no-print-directory --output-sync -j $$(( $(CPU_COUNT) >= 16 ? 3 : 1 )) lint test-units test-labs
 	@$(MAKE) --no-print-directory test-timed
 

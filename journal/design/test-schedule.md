@@ -36,5 +36,6 @@ Timed tests never share the machine with untimed ones, and no limit, workload or
 |---|---|---|
 | `c656efbf` | 16.0 | 3 of 3,950 failed, none on a limit in milliseconds |
 | `60e15c16` | 14.8 | All passed |
+| `28dbd0c4` | Stopped at 5.5 | A test copied `src` while another process wrote a temporary bytecode file there. `make test` now compiles it first. |
 
 Two suites at once first shared their ports, since each worker's block followed from its index. That failed a test outside CI. A process now claims its block.
