@@ -3,7 +3,7 @@ CPU_COUNT := $(shell nproc)
 PYTEST = $(BIN)/pytest -q --durations=10
 RUN_LABS = $(PYTEST) --dist loadgroup --no-loadscope-reorder --pin-workers
 
-.PHONY: chaos benchmark setup lock demo lint test test-units test-labs test-timed test-upgrade test-qemu test-known-issues test-openstack openstack-lab
+.PHONY: chaos benchmark setup lock demo lint test test-units test-labs test-timed test-upgrade test-qemu test-known-issues test-libvirt setup-libvirt libvirt-lab test-openstack openstack-lab
 
 setup:
 	@scripts/setup.sh
@@ -28,13 +28,13 @@ benchmark: setup
 	scripts/setup-qemu.sh && $(BIN)/python -m benchmarks.qemu_migration
 	$(BIN)/python -m benchmarks.reconnection
 	$(BIN)/python -m benchmarks.drain_scale
-	$(BIN)/python -m benchmarks.upgrade scenarios/handoff.toml --no-rollback --fast-interval-ms 1
+	$(BIN)/python -m benchmarks.upgrade scenarios/handoff.toml --rollbacks 0 --fast-interval-ms 1
 	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml
-	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --kill-control-node
-	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --requests-per-s 2000
-	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --no-rollback --ansible
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --rollbacks 0 --kill-control-node
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --rollbacks 0 --requests-per-s 2000
+	$(BIN)/python -m benchmarks.upgrade scenarios/morrow.toml --rollbacks 0 --ansible
 
-# Random faults for each seed, then every scenario in scenarios/database and the rules' random test.
+# Random faults for each seed, then every scenario in scenarios/database and two tests of the network.
 SEEDS ?= $(shell seq 30)
 CHAOS ?= scenarios/chaos-small.toml
 chaos: setup
@@ -42,7 +42,8 @@ chaos: setup
 		echo "== $(CHAOS), seed $$seed"; \
 		$(BIN)/hitless lab run $(CHAOS) --seed $$seed || failed="$$failed $$seed"; \
 	done; \
-	$(BIN)/pytest -v tests/lab/test_database_faults.py tests/lab/test_confirmed_rules.py; code=$$?; \
+	$(BIN)/pytest -v tests/lab/test_database_faults.py tests/lab/test_confirmed_rules.py \
+		tests/lab/test_late_packets.py; code=$$?; \
 	echo "Failed seeds:$${failed:- none}"; [ -z "$$failed" ] && [ $$code = 0 ]
 
 lint: setup
@@ -51,24 +52,26 @@ lint: setup
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# The untimed tests share a large machine. Those with limits in milliseconds run after them, each lab
-# on 8 CPUs of its own, and serially if the machine's host withholds CPU time.
+# Labs and tests with limits in milliseconds run after the others, each lab on CPUs of its own, and
+# serially while the machine's host withholds CPU time (journal/design/test-schedule.md).
 test:
 	@scripts/setup.sh chromium dropbear-bin fonts-dejavu-core openssh-client prometheus sqlite3 systemd
+	@scripts/setup-libvirt-binding.sh
 	@rm -f build/cpu-shortage
 	@$(BIN)/python -m compileall -q -j 0 src  # Tests copy src, so no other test may write bytecode there.
-	@$(MAKE) --no-print-directory --output-sync -j $$(( $(CPU_COUNT) >= 16 ? 3 : 1 )) lint test-units test-labs
-	@$(MAKE) --no-print-directory test-timed
+	@$(MAKE) --no-print-directory --output-sync -j $$(( $(CPU_COUNT) >= 16 ? 2 : 1 )) lint test-units
+	@$(MAKE) --no-print-directory -j 1 test-labs test-timed
 
 test-units:
 	$(PYTEST) -m "not lab and not timed" --dist worksteal -n $$(( ($(CPU_COUNT) + 1) / 2 ))
 
 test-labs:
-	$(RUN_LABS) -m "lab and not chaos and not timed" -n $$(( ($(CPU_COUNT) + 3) / 4 ))
+	$(RUN_LABS) -m "lab and not chaos and not timed" --max-serial-minutes 10 -n $$(( ($(CPU_COUNT) + 5) / 6 ))
 
 test-timed:
-	$(PYTEST) -m "timed and not lab" --dist worksteal -n $$(( ($(CPU_COUNT) + 5) / 6 ))
-	$(RUN_LABS) -m "timed and lab and not chaos" -n $$(( $(CPU_COUNT) >= 24 ? $(CPU_COUNT) / 8 - 1 : 1 ))
+	$(PYTEST) -m "timed and not lab" --dist worksteal --max-serial-minutes 8 -n $$(( ($(CPU_COUNT) + 7) / 8 ))
+	$(RUN_LABS) -m "timed and lab and not chaos" --max-serial-minutes 28 \
+		-n $$(( $(CPU_COUNT) >= 24 ? $(CPU_COUNT) / 8 - 1 : 1 ))
 
 # From hitless 0.2.1, which it takes from Git history. `make test` includes these tests.
 test-upgrade: setup
@@ -80,9 +83,23 @@ test-qemu: setup
 	$(PYTEST) -m "qemu and not lab" -n $$(( ($(CPU_COUNT) + 3) / 4 ))
 	$(PYTEST) -m "qemu and lab"
 
-# The README's known issues, each as an expected failure. Some need 32 idle cores.
+# The bugs of docs/known-issues.md, each as an expected failure. Some need 32 idle cores.
 test-known-issues: setup
 	$(BIN)/pytest -q -rx -m xfail
+
+# Real libvirt, QEMU and Ceph, upgraded by hitless and by a plain script. Each has a lab of its own,
+# and `make -j2 -O` runs both at once.
+test-libvirt: test-libvirt-upgrade test-libvirt-serial_script
+
+test-libvirt-%: setup-libvirt
+	tests/openstack/isolate.sh $(BIN)/pytest -s tests/libvirt/test_$*.py
+
+setup-libvirt:
+	@scripts/setup-libvirt.sh
+
+# Runs until it is interrupted.
+libvirt-lab: setup-libvirt
+	tests/openstack/isolate.sh $(BIN)/python -m tests.libvirt.lab $$(mktemp -d)
 
 # The canary's test converts OVN's database, so it needs a cloud of its own.
 test-openstack:

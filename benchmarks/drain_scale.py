@@ -14,7 +14,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hitless.orchestrator.planning.drain.planner import Planner
-from hitless.orchestrator.planning.forecast import compute_forecast
+from hitless.orchestrator.planning.forecast import ForecastInputs, compute_forecast
 from hitless_lab.layout import expand_scenario
 from hitless_lab.report import summarize_values
 from hitless_lab.scenario import Scenario, load_scenario
@@ -87,7 +87,7 @@ def measure_fleet(factor: int, case: str, host_limit: int) -> str:
         started_at = time.process_time()
         policy = replace(simulation.policy, window_s=8 * 3600)
         plan = await simulation.leaders.call(lambda item: item.create_plan("2", policy))
-        compute_forecast(plan, simulation.world.ledger.hosts)
+        compute_forecast(ForecastInputs(plan, simulation.world.ledger.hosts))
         plan_s = time.process_time() - started_at
         report = await simulation.run()
         host_ms = (time.process_time() - started_at - plan_s) * 1000 / report.host_count

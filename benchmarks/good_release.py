@@ -33,18 +33,13 @@ from hitless_lab.observation import Observation
 from hitless_lab.processes import list_processes
 from hitless_lab.scenario import convert_scenario
 
+FLEET = {"control_node_count": 3, "network_node_count": 3}
 SCENARIO = {
-    "fleet": {
-        "control_node_count": 3,
-        "network_node_count": 3,
-        "host_count": 6,
-        "host_classes": [{"count": 6, "memory_mib": 64}],
-    },
     "guests": {"sizes": [{"memory_mib": 4, "count": 36}]},
     "api": {"requests_per_s": 50, "soft_deleted_row_count": 1000},
     "churn": {"creates_per_minute": 30, "lifetimes": [{"share": 1.0, "range_s": [2, 30]}]},
 }
-SOAK_COUNT = 4  # Without the waves after the canary.
+SOAK_COUNT = 4  # With the baseline and the ramp.
 SPIN_PROGRAM = """
 import sys, time
 deadline = time.monotonic() + float(sys.argv[1])
@@ -157,7 +152,9 @@ async def run_upgrade(lab: LabDescription, options: argparse.Namespace) -> Repor
 
 
 async def run_benchmark(options: argparse.Namespace) -> Report:
-    scenario = convert_scenario({**SCENARIO, "seed": options.seed})
+    count = options.host_count
+    fleet = {**FLEET, "host_count": count, "host_classes": [{"count": count, "memory_mib": 64}]}
+    scenario = convert_scenario({**SCENARIO, "fleet": fleet, "seed": options.seed})
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         Path(directory).chmod(0o755)
         async with open_lab(scenario, LaunchOptions(Path(directory, "lab"))) as lab:
@@ -173,7 +170,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--soak-s", type=float, default=60)
-    parser.add_argument("--wave-ratios", type=float, nargs="*", default=[0.25, 0.5])
+    parser.add_argument("--wave-ratios", type=float, nargs="*", default=[])
+    parser.add_argument(
+        "--host-count", type=int, default=6, help="above 16, hosts are sampled in turn"
+    )
     parser.add_argument("--disturbance", choices=DISTURBANCES, nargs="*", default=[])
     parser.add_argument("--output-directory", type=Path, required=True)
     options = parser.parse_args()

@@ -1,4 +1,4 @@
-"""Delays a lab's management traffic in user space, since not every kernel has netem."""
+"""Delays a lab's traffic in user space, since not every kernel has netem."""
 
 import collections
 import contextlib
@@ -38,17 +38,12 @@ def delay_packets(namespace_path, delay_s, deadline, started):
                     packets.append((time.monotonic() + delay_s, os.read(tun, MTU)))
 
 
-async def add_link_delay(lab, database):
-    """Delay the packets between all nodes until the lab ends, and return a measured round trip."""
+async def start_delay(lab, selector, delay_s):
+    """Delay the packets that match `selector`, as in `ip rule`, until the lab ends."""
     namespace_path = f"/proc/{get_supervisor_pid(Path(lab.directory))}/ns/net"
     processes = multiprocessing.get_context("spawn")
     started = processes.Barrier(QUEUE_COUNT + 1)
-    arguments = (
-        namespace_path,
-        ROUND_TRIP_S / 2,
-        time.monotonic() + lab.scenario.deadline_s,
-        started,
-    )
+    arguments = (namespace_path, delay_s, time.monotonic() + lab.scenario.deadline_s, started)
     for _ in range(QUEUE_COUNT):
         processes.Process(target=delay_packets, args=arguments, daemon=True).start()
     started.wait(60)
@@ -56,9 +51,14 @@ async def add_link_delay(lab, database):
         f"link set {DEVICE} mtu {MTU} txqueuelen 20000 up",
         f"route add default dev {DEVICE} table 200",
         f"rule add priority 10 iif {DEVICE} lookup main",
-        f"rule add priority 11 to {NETWORKS['management']} lookup 200",
+        f"rule add priority 11 {selector} lookup 200",
     ]
     await run_program("nsenter", f"--net={namespace_path}", "ip", "-batch", "-", lines=lines)
+
+
+async def add_link_delay(lab, database):
+    """Delay the management traffic between all nodes, and return a measured round trip."""
+    await start_delay(lab, f"to {NETWORKS['management']}", ROUND_TRIP_S / 2)
     durations_s = []
     async with database.transaction(30) as connection:
         for _ in range(101):

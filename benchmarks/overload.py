@@ -26,6 +26,7 @@ PEAK_CONCURRENCY = 600
 OVERLOAD_FACTOR, NORMAL_RATE = 5, 2000
 PEAK_S, OVERLOAD_S, RECOVERY_S = 4, 8, 7
 CLIENT_TIMEOUT_S, SLOW_REQUEST_S = 5.0, 0.2
+SEND_SAMPLE_RATIO = 0.01  # Their delay in the generator is part of the latency.
 CLOSED_LOOP, STOPPED = 0, -1  # Values of the shared rate.
 PROCESSES = multiprocessing.get_context("spawn")
 REVISION = re.compile(rb'"revision" ?: ?(\d+)')
@@ -66,7 +67,7 @@ class Client:
     def __init__(self, lab, servers, served_counts, index):
         self._served_counts, self._index = served_counts, index
         self.idle, self.samples = collections.deque(), []
-        self.acknowledged = collections.Counter()
+        self.acknowledged, self.send_times = collections.Counter(), []
         self._lab, self._revisions, self._busy_count = lab, {}, 0
         self._tokens = {tenant.tenant_id: tenant.token for tenant in lab.tenants}
         weights = list(itertools.accumulate(1 / (rank + 1) for rank in range(len(servers))))
@@ -126,6 +127,8 @@ class Client:
         self._served_counts[self._index] += outcome == "served"
 
     def _send_request(self, connection, due_at):
+        if random.random() < SEND_SAMPLE_RATIO:
+            self.send_times.append((due_at, time.monotonic()))
         kind, (server_id, tenant) = next(self._templates)
         path = "/v1/servers" if kind == "list" else f"/v1/servers/{server_id}"
         head = f"{path} HTTP/1.1\r\nHost: api\r\nAuthorization: Bearer {self._tokens[tenant]}\r\n"
@@ -146,7 +149,7 @@ def run_worker(lab, servers, rate, served_counts, index, connected, results):
         await client.open_connections(CONNECTIONS_PER_PROXY // worker_count)
         await asyncio.to_thread(connected.wait)
         await client.send_load(rate, 1 / worker_count, time.monotonic() + 120)
-        return client.samples, client.acknowledged
+        return client.samples, client.acknowledged, client.send_times
 
     gc.disable()
     results.put(uvloop.run(send_load()))
@@ -177,9 +180,13 @@ async def run_overload(lab, database):
     overloaded_at, overload_rate = await measure_rate(OVERLOAD_FACTOR * peak_rate, OVERLOAD_S)
     relieved_at, _ = await measure_rate(min(NORMAL_RATE, peak_rate / 2), RECOVERY_S)
     rate.value = STOPPED
-    samples, acknowledged = [], collections.Counter()
+    samples, acknowledged, send_delays_s = [], collections.Counter(), []
     for _ in range(worker_count):
-        worker_samples, worker_acknowledged = await asyncio.to_thread(results.get, timeout=60)
+        result = await asyncio.to_thread(results.get, timeout=60)
+        worker_samples, worker_acknowledged, send_times = result
+        send_delays_s += (
+            end - due for due, end in send_times if overloaded_at <= due < relieved_at
+        )
         samples += worker_samples
         acknowledged += worker_acknowledged
     revisions = dict(await database.fetch(REVISIONS_SQL, timeout_s=30))
@@ -202,5 +209,6 @@ async def run_overload(lab, database):
         "overload_counts": {outcome: len(values) for outcome, values in durations_s.items()},
         "served_ms": format_quantiles(durations_s["served"]),
         "refused_ms": format_quantiles(durations_s["refused"]),
+        "send_delay_ms": format_quantiles(send_delays_s),
         "recovery_s": round(max([relieved_at, *bad_times]) - relieved_at, 1),
     }

@@ -29,13 +29,13 @@ import signal
 import statistics
 import tempfile
 import time
-import tomllib
 from pathlib import Path
 
 from benchmarks import ledger_load
 from benchmarks.hollow_load import run_load, summarize_samples
 from benchmarks.link_delay import add_link_delay
 from benchmarks.overload import run_overload
+from benchmarks.scaling import load_scaled_document
 from hitless.orchestrator.model import records
 from hitless.server.api.messages import ApplyRequest
 from hitless_cloud.compat.release_names import NAMES_SQL
@@ -63,21 +63,11 @@ SELECT sum(pg_total_relation_size(oid)) FROM pg_class
 WHERE relname IN ('heartbeats', 'heartbeat_sessions', 'session_members')"""
 
 
-def load_scaled_scenario(host_count, requests_per_s, releases=("1", "2")):
+def load_scaled_scenario(host_count, requests_per_s, releases=("1", "2"), proxy_thread_count=1):
     """A release's name starts with its format version, as in 5.0.1."""
-    document = tomllib.loads(SCENARIO_PATH.read_text())
-    fleet, guests = document["fleet"], document["guests"]
-    ratio = host_count / fleet["host_count"]
-    for tables, key in (
-        ([*fleet["racks"], *fleet["host_classes"], *guests["sizes"]], "count"),
-        (guests["anti_affinity_groups"], "group_count"),
-        ([fleet], "host_count"),
-        ([document["api"]], "requests_per_s"),
-        ([document["churn"]], "creates_per_minute"),
-    ):
-        for table in tables:
-            table[key] = round(table[key] * ratio)
+    document = load_scaled_document(SCENARIO_PATH, host_count)
     document["api"]["requests_per_s"] = requests_per_s or document["api"]["requests_per_s"]
+    document["api"]["proxy_thread_count"] = proxy_thread_count
     versions = {name: int(name.partition(".")[0]) for name in releases if "." in name}
     document["upgrade"] |= {
         "releases": [name if name in versions else int(name) for name in releases],
@@ -99,6 +89,15 @@ def read_cpu_times_s(lab):
                 ticks = sum(map(int, fields.split()[11:13]))
                 times_s[match[0] if match else "other", path] = ticks / os.sysconf("SC_CLK_TCK")
     return times_s
+
+
+def read_machine_times_s():
+    """Return the whole machine's CPU time, which includes the hollow hosts and the load."""
+    user, nice, system, _, _, irq, softirq, steal = map(
+        int, Path("/proc/stat").read_text().split()[1:9]
+    )
+    ticks = {"busy": user + nice + system + irq + softirq, "stolen": steal}
+    return {name: count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()}
 
 
 def compute_cores(lab, earlier_times_s, duration_s):
@@ -124,6 +123,7 @@ async def print_busiest_statements(database, task):
 async def measure_phase(lab, database, operation):
     """Return the phase's start and end, and its figures. CPU time omits exited processes."""
     before, started_at, unreachable_counts = read_cpu_times_s(lab), time.monotonic(), {}
+    machine_before = read_machine_times_s()
     task = asyncio.create_task(operation)
     sampler = asyncio.create_task(print_busiest_statements(database, task))
     while not task.done():
@@ -137,6 +137,10 @@ async def measure_phase(lab, database, operation):
         "max_unreachable_host_count": max(unreachable_counts.values(), default=0),
         "unreachable_by_second": dict(list(unreachable_counts.items())[:8]),
         "control_cores": compute_cores(lab, before, ended_at - started_at),
+        "machine_cores": {
+            name: round((time_s - machine_before[name]) / (ended_at - started_at), 1)
+            for name, time_s in read_machine_times_s().items()
+        },
     }
     return started_at, ended_at, figures
 
@@ -154,6 +158,39 @@ def compute_host_timeline_ms(history):
     return {kind: round(statistics.median(values) * 1000) for kind, values in offsets_s.items()}
 
 
+def compute_step_times_s(history):
+    """Return each step's start, from the first one's, and its duration."""
+    starts, times_s = {}, {}
+    for entry in history:
+        match entry.record:
+            case records.StepStarted(name):
+                starts[name] = entry.time
+            case records.StepFinished(name) if name in starts:
+                offset_s = starts[name] - min(starts.values())
+                times_s[name] = f"{offset_s:.1f}+{entry.time - starts[name]:.1f}"
+    return times_s
+
+
+class StepMeter:
+    """Measures the CPU use of the servers, and of the machine, in the two long steps."""
+
+    def __init__(self, lab):
+        self.cores, self._lab, self._starts = {}, lab, {}
+
+    def record_steps(self, running_steps):
+        for name in ("stage", "role:host"):
+            if name in running_steps and name not in self._starts:
+                busy_s = read_machine_times_s()["busy"]
+                self._starts[name] = time.monotonic(), read_cpu_times_s(self._lab), busy_s
+            elif name not in running_steps and name in self._starts:
+                started_at, times_s, busy_s = self._starts.pop(name)
+                duration_s = time.monotonic() - started_at
+                self.cores[name] = [
+                    compute_cores(self._lab, times_s, duration_s).get("server", 0),
+                    round((read_machine_times_s()["busy"] - busy_s) / duration_s, 1),
+                ]
+
+
 async def run_upgrade(lab, database):
     releases = list(map(str, lab.scenario.upgrade.releases))
     [(*_, contracted)] = await database.fetch(NAMES_SQL)
@@ -165,9 +202,11 @@ async def run_upgrade(lab, database):
             started_at = time.monotonic()
             await client.plan(request)
             plan_durations_s.append(round(time.monotonic() - started_at, 1))
-        started_at, printed, step_starts_s = time.monotonic(), None, {}
+        started_at, printed = time.monotonic(), None
         max_status_s = max_dashboard_s = next_dashboard_at = 0
-        status = await client.apply(request)
+        sequence = (await client.get_status()).sequence
+        status, step_meter = await client.apply(request), StepMeter(lab)
+        apply_s = time.monotonic() - started_at
         while status.state != "finalized" and not status.needs_resume:
             await asyncio.sleep(0.5)
             if (requested_at := time.monotonic()) > started_at + lab.scenario.deadline_s:
@@ -179,22 +218,25 @@ async def run_upgrade(lab, database):
                 max_dashboard_s = max(max_dashboard_s, time.monotonic() - dashboard_at)
                 next_dashboard_at = dashboard_at + DASHBOARD_INTERVAL_S
             steps = [step.name for step in status.steps if step.state == "running"]
-            for name in {"stage", "role:control", "role:host", "activate"}.intersection(steps):
-                step_starts_s.setdefault(name, round(requested_at - started_at))
+            step_meter.record_steps(steps)
             progress = (status.state, steps, status.completed_host_count // 500 * 500)
             if progress != printed:
                 print(f"{requested_at - started_at:.0f} s:", *progress, *status.blockers[:1])
                 printed = progress
         duration_s = time.monotonic() - started_at
-        history = await client.get_history()
+        history = await client.get_history(sequence)
+    pauses = [entry.record for entry in history if isinstance(entry.record, records.Paused)]
     return {
         "release": target,
         "state": status.state,
         "duration_s": round(duration_s, 1),
         "completed_host_count": status.completed_host_count,
-        "pause_count": sum(isinstance(entry.record, records.Paused) for entry in history),
+        "pause_count": len(pauses),
+        "pause_causes": [repr(blocker) for pause in pauses[:5] for blocker in pause.blockers[:1]],
         "plan_s": plan_durations_s,
-        "step_starts_s": step_starts_s,
+        "apply_s": round(apply_s, 1),
+        "step_times_s": compute_step_times_s(history),
+        "server_and_machine_cores": step_meter.cores,
         "host_timeline_ms": compute_host_timeline_ms(history),
         "max_status_s": round(max_status_s, 2),
         "max_dashboard_s": round(max_dashboard_s, 2),
@@ -308,12 +350,15 @@ if __name__ == "__main__":
     parser.add_argument("--hosts", type=int, default=4000, help="a multiple of 20, from 80")
     parser.add_argument("--requests-per-s", type=int, help="default: in proportion to the hosts")
     parser.add_argument("--releases", default="5,5.0.1", help="default: %(default)s")
+    parser.add_argument("--proxy-threads", type=int, default=1, help="default: %(default)s")
     parser.add_argument("--machines", default="", help="as for `hitless lab up`")
     parser.add_argument("--machine", type=int, default=0)
     parser.add_argument("--credentials", type=lambda path: load_credentials(Path(path)))
     arguments = parser.parse_args()
     releases = arguments.releases.split(",")
-    scaled = load_scaled_scenario(arguments.hosts, arguments.requests_per_s, releases)
+    scaled = load_scaled_scenario(
+        arguments.hosts, arguments.requests_per_s, releases, arguments.proxy_threads
+    )
     with tempfile.TemporaryDirectory(dir="/var/tmp") as name:
         launch_options = LaunchOptions(
             Path(name),

@@ -1,8 +1,9 @@
 """Times an upgrade and a rollback of a lab under its scenario's load, and checks the promises.
 
-    python -m benchmarks.upgrade SCENARIO [--ansible] [--kill-control-node] [--requests-per-s N]
+    python -m benchmarks.upgrade SCENARIO [--hosts N] [--rollbacks N] [--ansible] [...]
 
-The cloud goes from release 1 to `ready_to_finalize`, rolls back, and is upgraded and finalized.
+The cloud goes from release 1 to `ready_to_finalize` and rolls back, `--rollbacks` times. It is then
+upgraded and finalized.
 With --ansible, the load then stops and a playbook takes the hosts from release 2 to 3. The
 orchestrator does the schema, the other nodes and the activation for it, outside its time.
 """
@@ -20,6 +21,9 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.scale import read_machine_times_s
+from benchmarks.scaling import load_scaled_document
+from benchmarks.switch_times import split_maintenances
 from hitless.database.client import Database
 from hitless.orchestrator.model import records
 from hitless.server.api.messages import ApplyRequest, RollbackRequest
@@ -30,7 +34,7 @@ from hitless_lab.launcher.lifecycle import LaunchOptions, open_lab, remove_direc
 from hitless_lab.launcher.units import HIGHEST_PRIORITY_NICE
 from hitless_lab.observation import Observation
 from hitless_lab.report import format_report, summarize_values
-from hitless_lab.scenario import load_scenario
+from hitless_lab.scenario import convert_scenario, load_scenario
 
 ANSIBLE_DIRECTORY = Path(__file__).parent / "ansible"
 OPERATION_TIMEOUT_S = 600
@@ -58,25 +62,25 @@ async def wait_for_state(client, state):
     return status
 
 
-async def run_operation(client, name, command, final_state):
+async def run_operation(description, client, name, command, final_state):
     """Print the time from the command to the last journal entry, and where it went."""
     sequence, started_at = (await client.get_status()).sequence, time.time()
+    busy_s = read_machine_times_s()["busy"]
     await command
     await wait_for_state(client, final_state)
     entries = await client.get_history(sequence)
-    starts, steps, maintenances_s = {}, [], []
+    starts, steps = {}, []
     for entry in entries:
         match entry.record:
-            case records.StepStarted(key) | records.MaintenanceStarted(key, "host"):
+            case records.StepStarted(key):
                 starts[key] = entry.time
             case records.StepFinished(key):
                 steps.append(f"{key} {starts[key] - started_at:.1f}+{entry.time - starts[key]:.1f}")
-            case records.MaintenanceEnded(key) if key in starts:
-                maintenances_s.append(entry.time - starts[key])
     duration_s = entries[-1].time - started_at
-    print_line(
-        f"{name}: {duration_s:.1f} s; host maintenance {format_distribution(maintenances_s)}"
-    )
+    busy_count = (read_machine_times_s()["busy"] - busy_s) / duration_s
+    print_line(f"{name}: {duration_s:.1f} s, with {busy_count:.1f} busy CPUs")
+    for label, values_s in split_maintenances(description, entries).items():
+        print_line(f"  {label}: {format_distribution(values_s)}, sum {sum(values_s):.1f} s")
     print_line(f"  steps (start+duration, s): {', '.join(steps)}")
     return duration_s
 
@@ -138,15 +142,17 @@ async def measure_orchestrator(description, client, arguments):
         await observation.start()
         await asyncio.sleep(description.scenario.warmup_s)
         await time_queries(description, client, request)
-        if not arguments.no_rollback:
+        for _ in range(arguments.rollbacks):
             observation.record_operation("upgrade", 2)
-            await run_operation(client, "upgrade", client.apply(request), "ready_to_finalize")
+            await run_operation(
+                description, client, "upgrade", client.apply(request), "ready_to_finalize"
+            )
             observation.record_operation("rollback", 1)
             command = client.roll_back(RollbackRequest(policy))
-            await run_operation(client, "rollback", command, "rolled_back")
+            await run_operation(description, client, "rollback", command, "rolled_back")
         observation.record_operation("upgrade", 2)
         command = client.apply(ApplyRequest("2", msgspec.structs.replace(policy, finalize=True)))
-        makespan_s = await run_operation(client, "makespan", command, "finalized")
+        makespan_s = await run_operation(description, client, "makespan", command, "finalized")
         if arguments.kill_control_node:
             await time_reconnection(description, observation)
         return makespan_s, await observation.finish("finalized")
@@ -191,6 +197,8 @@ async def measure_ansible(description, client):
 
 async def run_benchmark(arguments):
     scenario = load_scenario(arguments.scenario)
+    if arguments.hosts:
+        scenario = convert_scenario(load_scaled_document(arguments.scenario, arguments.hosts))
     upgrade = msgspec.structs.replace(scenario.upgrade, releases=(1, 2))
     rate = arguments.requests_per_s or scenario.api.requests_per_s
     api = msgspec.structs.replace(scenario.api, requests_per_s=rate)
@@ -218,7 +226,8 @@ def main():
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--ansible", action="store_true")
     parser.add_argument("--kill-control-node", action="store_true", help="after the upgrade")
-    parser.add_argument("--no-rollback", action="store_true", help="upgrade only once")
+    parser.add_argument("--rollbacks", type=int, default=1, help="default: %(default)s")
+    parser.add_argument("--hosts", type=int, help="scales the fleet, its guests and its load")
     parser.add_argument("--requests-per-s", type=float, help="instead of the scenario's")
     parser.add_argument("--fast-interval-ms", type=float, help="instead of the scenario's")
     parser.add_argument("--directory", type=Path, help="of the lab; kept unless the run passes")

@@ -13,7 +13,9 @@ groups:
         annotations:
           summary: The upgrade is blocked by {{ $labels.reason }}. `hitless status` gives the remedy.
       - alert: HitlessWindowAtRisk
-        expr: hitless_expected_finish_timestamp_seconds > hitless_window_end_timestamp_seconds
+        expr: >
+          hitless_expected_finish_timestamp_seconds > hitless_window_end_timestamp_seconds
+          unless hitless_next_window_start_timestamp_seconds
         for: 5m
         annotations:
           summary: The forecast ends after the window. Raise the host limit with `hitless set`.

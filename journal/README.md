@@ -1,11 +1,22 @@
 # The journal
 
-`design/` has one file for each design decision, with its options, numbers and wrong guesses. `measurements/` has runs and checks,
-starting with [where the time goes](measurements/time-table-2.md). `bugs/` has one file for each bug, open or fixed. An entry describes the code of its time.
+| Directory | Content |
+|---|---|
+| `design/` | One file for each design decision, with its options, numbers and wrong guesses |
+| `measurements/` | Runs and checks, listed [at the end](#measurements) |
+| `bugs/` | One file for each bug, open or fixed. The [known issues](../docs/known-issues.md) link the open ones. |
+
+An entry describes the code of its time. A name such as `network/06` or `fixes-3/01` identifies a one-off script that
+reproduced a bug, and one such as `K17` a bug that was known then. Those scripts are not in the repository; an entry
+names the test that covers its bug.
+
+Start with [the targets and what stands in the way of the missed ones](measurements/missed-targets.md), and with where
+the time goes [in version 0.3.0](measurements/time-table-5.md) and [in a region's drain](measurements/time-table-4.md).
 
 ## The orchestrator
 
 - [One state machine for each node, and a run that outlasts its events](design/node-state-machine.md)
+- [What one host's maintenance waits for](design/serial-path.md)
 - [One function decides](design/decisions.md)
 - [The executor: one recovery path](design/executor.md)
 - [Journal format 3 and snapshots](design/journal-format-3.md)
@@ -19,15 +30,29 @@ starting with [where the time goes](measurements/time-table-2.md). `bugs/` has o
 - [hitless upgrades itself](design/self-upgrade.md)
 - [Only the previous version runs beside this one](design/one-predecessor.md)
 - [Canary analysis](design/canary-analysis.md)
+- [Three soaks and a ramp](design/ramp.md)
+- [A canary for migration](design/migration-check.md)
 - [Evidence that no tenant controls](design/probes.md)
 - [Where an operation's time went](design/time-report.md)
 - [The dashboard's evidence, failover and commands](design/dashboard.md)
+- [Tickets, outstanding work, roles and node logs](design/accountability.md)
 
 ## Drains
 
+- [A failure budget for lost hosts](design/failure-budget.md)
+- [Windows, blackouts and notices](design/schedules.md)
+- [Waits, stages and disruption budgets](design/selection.md)
+- [An emergency patch, and a rollback of some hosts](design/emergency-patch.md)
+- [A failed change stays local](design/local-failures.md)
 - [Drain planner](design/drain-planner.md)
+- [The order of drains, and their admission](design/drain-order.md)
+- [Draining full fleets](design/full-fleets.md)
 - [Searching for a drain](design/drain-search.md)
 - [Slow hosts and racks in a drain](design/slow-paths.md)
+- [A rack whose link is slower than declared](design/overloaded-racks.md)
+- [Hosts that return late](design/late-hosts.md)
+- [Copy ahead](design/copy-ahead.md)
+- [The forecast is a dry run of the drain planner](design/forecast.md)
 - [Simulator](design/simulator.md)
 
 ## Nodes and transport
@@ -35,6 +60,8 @@ starting with [where the time goes](measurements/time-table-2.md). `bugs/` has o
 - [How a node agent switches services](design/supervision.md)
 - [A third holder of the guests' descriptors](design/descriptor-holder.md)
 - [Slow is not dead: liveness, staging and large bundles](design/slow-is-not-dead.md)
+- [Nodes read a bundle from each other](design/shared-staging.md)
+- [Upgrades of 2,000 to 10,000 hosts](design/leader-speed.md)
 - [Certificate renewal, uploads and journal backups](design/renewal-upload-backup.md)
 - [Limits of the listeners](design/listener-limits.md)
 - [Failures of background tasks](design/background-tasks.md)
@@ -46,8 +73,10 @@ starting with [where the time goes](measurements/time-table-2.md). `bugs/` has o
 - [Drivers: capabilities, conformance and the static driver](design/drivers.md)
 - [The driver's interface to the cloud's database](design/driver-interface.md)
 - [Guests in the static driver](design/static-guests.md)
+- [libvirt and Ceph, ready to use](design/libvirt-and-ceph.md)
 - [The OpenStack driver](design/openstack.md)
 - [Upgrading every OpenStack project](design/openstack-services.md)
+- [OpenStack in eight hours, and through a lost host](design/openstack-window.md)
 - [A lab with a whole OpenStack](design/openstack-lab.md)
 
 ## The control plane and its database
@@ -55,6 +84,7 @@ starting with [where the time goes](measurements/time-table-2.md). `bugs/` has o
 - [The control plane's requests, ledger and backfill](design/control-plane.md)
 - [The control plane at Morrow's size: reconnection and API latency](design/control-plane-speed.md)
 - [Thousands of hosts on one control plane](design/scale.md)
+- [What a region of real processes found in the control plane](design/region-limits.md)
 - [One connection for each host, heartbeat sessions, and several conductor processes](design/host-connections.md)
 - [Typed reports, the control tables, and why revisions stay one number](design/guest-reports.md)
 - [The member registry and the database client](design/registry.md)
@@ -74,7 +104,9 @@ starting with [where the time goes](measurements/time-table-2.md). `bugs/` has o
 - [State and errors on the guests' packet path](design/guest-traffic.md)
 - [The live migration engine](design/migration.md)
 - [The page path of a migration](design/page-path.md)
+- [What a migration costs beyond its copy](design/migration-timeline.md)
 - [A starved peer, link or thread in a migration](design/slow-peers.md)
+- [Ending a migration without its lost host](design/lost-peers.md)
 - [Moving connections that have no descriptor](design/tcp-states.md)
 - [Thousands of connections in one pause](design/parallel-sockets.md)
 - [Socket options that no table lists](design/unlisted-socket-options.md)
@@ -101,3 +133,55 @@ starting with [where the time goes](measurements/time-table-2.md). `bugs/` has o
 - [Bulk load in the lab, and stalled CPUs](design/bulk-load.md)
 - [Fault scenarios for the database](design/database-fault-scenarios.md)
 - [Scheduling the tests](design/test-schedule.md)
+
+## Measurements
+
+### Where the time goes
+
+- [The targets of 0.3.0, and what stands in the way of the missed ones](measurements/missed-targets.md)
+- [Where the time goes at Morrow's size, before the redesigns](measurements/time-table-1.md)
+- [Where the time goes at Morrow's size, after the first redesigns](measurements/time-table-2.md)
+- [Where the time goes at Morrow's size, with the failure budget and the ramp](measurements/time-table-3.md)
+- [Where the time goes in a region of real processes](measurements/time-table-4.md)
+- [Where the time goes in version 0.3.0](measurements/time-table-5.md)
+- [The drain targets on fresh seeds](measurements/drain-targets.md)
+- [Where a real drain's time goes](measurements/drain-links.md)
+- [Draining Morrow at a limit of 48](measurements/drain-makespan.md)
+- [The tail of a host's handoff since 0.1.0](measurements/handoff-tail.md)
+- [Morrow on one machine, against 0.2.1](measurements/morrow-one-machine.md)
+- [How long a `lab run` takes](measurements/lab-run-time.md)
+
+### Earlier speed work
+
+- [The baseline](measurements/baseline.md)
+- [Speed at Morrow's size](measurements/speed.md)
+- [What each speed change gains by itself](measurements/ablations.md)
+- [Who waits for a CPU at Morrow's size](measurements/cpu-scheduling.md)
+- [The CPU cost of the guests' data path](measurements/data-path-cost.md)
+- [Morrow's size on separate machines](measurements/many-machines.md)
+- [What the fixes and the restructuring cost in makespan](measurements/restructuring-cost.md)
+- [The runs behind some of the manual's figures](measurements/runs-behind-the-figures.md)
+- [The measurements of 0.1.0](measurements/figures-0.1.0.md)
+
+### Independent checks
+
+- [An independent check of the page path, the ledger, staging and the operator's constraints](measurements/redesign-check.md)
+- [The promises of 0.3.0, and their check](measurements/promise-check.md)
+- [Closing check](measurements/closing-check.md)
+- [The bugs of 0.2.1, checked again after the redesign](measurements/earlier-bugs-check.md)
+- [Fault runs](measurements/fault-runs.md)
+- [The independent check of the canary analysis](measurements/canary-check.md)
+- [An independent check of the database failover](measurements/database-check.md)
+- [An independent check of the fixes since 0.1.0](measurements/wrong-answers-check.md)
+- [Faults that broke other systems' upgrades](measurements/regressions.md)
+- [The check as a new user](measurements/new-user-check.md)
+- [Design review](measurements/design-review.md)
+
+### The tests
+
+- [Flaky tests](measurements/flaky-tests.md)
+- [Labs and timed tests under stalls](measurements/stalled-tests-labs.md)
+- [The cloud's untimed tests under stalls](measurements/stalled-tests-cloud.md)
+- [The orchestrator's tests under stalls](measurements/stalled-tests-orchestrator.md)
+- [Tests that changed after 0.2.1](measurements/changed-tests.md)
+- [Tests that were eased after they failed (partly open)](measurements/eased-tests.md)

@@ -1,52 +1,36 @@
-"""Times the OpenStack driver against real Nova and Placement, and forecasts Morrow's upgrade.
+"""Times the OpenStack driver against real Nova and Placement.
 
     scripts/setup-openstack.sh
     unshare --net --pid --fork --mount-proc .venv/bin/python -m benchmarks.openstack.scale drain
 
 The computes are fake and the node agents answer at once, so the times are those of the driver, Nova
-and Placement. The forecast uses the generated manifest's durations for the restarts and reboots.
+and Placement.
 """
 
 import argparse
 import asyncio
 import contextlib
-import itertools
 import tempfile
 import time
 import types
 import uuid
 from pathlib import Path
 
-import msgspec
-
 from benchmarks.openstack.cloud import copy_server, run_sql, start_cloud, wait_until
-from hitless.orchestrator.model.plan import NodePlan
+from benchmarks.openstack.forecast import DRAIN_LIMIT, NEW_RELEASE, OLD_RELEASE
+from hitless.orchestrator.model.clock import SystemClock
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
-from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.drain.planner import create_planner
-from hitless.orchestrator.planning.forecast import compute_forecast
-from hitless.orchestrator.planning.planner import build_plan
-from hitless.protocol.configuration import load_toml
 from hitless.protocol.node_api import StepOutcome
 from hitless_openstack.client import Client
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
-from hitless_openstack.release.manifest import ManifestBuilder
 from hitless_openstack.release.projects import COMPONENT_TYPES
-from hitless_openstack.release.site import Site
 from tests.support.postgres import PostgresServer
 
-OLD_RELEASE, NEW_RELEASE = "2025.2", "2026.1"
-DRAIN_LIMIT = 12
 LINK_MIB_PER_S = 1192  # As in scenarios/morrow-drain.toml.
 RESTART_SAMPLE_COUNT = 5
-HOST_COMPONENTS = {"nova-compute", "libvirtd", "ovn-controller"}
-ROLES = {
-    "control": COMPONENT_TYPES.keys() - HOST_COMPONENTS,
-    "network": {"ovn-controller"},
-    "compute": HOST_COMPONENTS,
-}
 
 
 class NodeAgents:
@@ -99,6 +83,7 @@ async def drain_hosts(driver, names):
         await driver.prepare_reboot(host)
 
     context = types.SimpleNamespace(
+        clock=SystemClock(),
         driver=driver,
         policy=Policy(max_hosts_in_maintenance=DRAIN_LIMIT),
         owner="upgrade",
@@ -108,7 +93,9 @@ async def drain_hosts(driver, names):
         is_of_this_leader=lambda _: True,
         unfinished_migrations={},
         reboot_duration_s=300,
-        wave_remaining_count=len(names),
+        lossy_hosts=(),
+        early_hosts=(),
+        remaining_window_s=float("inf"),
         create_migration_id=lambda: str(uuid.uuid4()),
         wait_until_running=lambda: asyncio.sleep(0),
         record=record,
@@ -130,47 +117,6 @@ async def drain_hosts(driver, names):
     )
 
 
-def build_transition(config, reboot_command):
-    site = load_toml(Path(__file__).parents[2] / "deploy/openstack/site.toml", Site)
-    release = site.releases[NEW_RELEASE]
-    platform = msgspec.structs.replace(release.platform, reboot=reboot_command)
-    site.releases[NEW_RELEASE] = msgspec.structs.replace(release, platform=platform)
-    bundles = (
-        types.SimpleNamespace(
-            manifest=ManifestBuilder(site, ROLES, name).build_manifest(config), digest=name
-        )
-        for name in (OLD_RELEASE, NEW_RELEASE)
-    )
-    return Transition("upgrade", *bundles)
-
-
-def print_forecasts(config, hosts):
-    others = [
-        NodePlan(f"{role}-{index}", role, "switch", False)
-        for role, count in (("control", 3), ("network", 6))
-        for index in range(count)
-    ]
-    other_nodes = (OpenStackNode(node.name, node.role, "") for node in others)
-    config = msgspec.structs.replace(config, nodes=(*other_nodes, *config.nodes[1:]))
-    cases = (
-        ("restarts in place", "switch", 1, ()),
-        ("drains", "reboot", DRAIN_LIMIT, ()),
-        ("drains and reboots", "reboot", DRAIN_LIMIT, ("systemctl", "reboot")),
-    )
-    for (description, strategy, limit, reboot), soak_s in itertools.product(cases, (300, 60, 0)):
-        transition = build_transition(config, reboot)
-        nodes = others + [NodePlan(name, "compute", strategy, True) for name in hosts]
-        policy = Policy(max_hosts_in_maintenance=limit, soak_s=soak_s)
-        plan = build_plan(transition, nodes, policy, OpenStackDriver.guarantees)
-        forecast = compute_forecast(plan, hosts)
-        print(
-            f"forecast of {description} at a limit of {limit}, with soaks of {soak_s} s:"
-            f" {forecast.duration_s / 3600:.2f} h and {len(forecast.blockers)} blockers;"
-            f" the smallest limit that fits is {forecast.smallest_host_limit}",
-            flush=True,
-        )
-
-
 async def run_benchmark(clouds_file, database, strategy, host_count, server_count):
     await create_servers(Client(clouds_file, "benchmark"), server_count, host_count)
     names = [f"compute-{index}" for index in range(host_count)]
@@ -187,7 +133,6 @@ async def run_benchmark(clouds_file, database, strategy, host_count, server_coun
         nodes,
         LINK_MIB_PER_S,
         max_concurrent_live_migrations=4,
-        max_unpinning_hosts=max(len(names) // 20, 1),
     )
     driver = OpenStackDriver(config, NodeAgents(), database)
     await driver.fence(1)
@@ -196,7 +141,6 @@ async def run_benchmark(clouds_file, database, strategy, host_count, server_coun
             hosts = await driver.list_hosts({})
         if (count := sum(len(host.guests) for host in hosts.values())) != server_count:
             raise RuntimeError(f"the driver lists {count} servers, expected {server_count}")
-    print_forecasts(config, hosts)
     if strategy == "drain":
         with print_duration(f"drain of {DRAIN_LIMIT} hosts at once"):
             await drain_hosts(driver, names)
@@ -204,9 +148,9 @@ async def run_benchmark(clouds_file, database, strategy, host_count, server_coun
         with print_duration("baseline, cordon and gate, for each host", RESTART_SAMPLE_COUNT):
             for name in names[:RESTART_SAMPLE_COUNT]:
                 await restart_in_place(driver, name)
-        await driver.set_cap(NEW_RELEASE)  # The control node.
-        with print_duration(f"unpin of {config.get_unpin_limit()} hosts at once"):
-            await driver.set_cap(NEW_RELEASE)
+        with print_duration("unpin of all nodes"):
+            while not await driver.set_cap(NEW_RELEASE):
+                pass
     await driver.close()
 
 

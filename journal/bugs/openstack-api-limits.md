@@ -8,7 +8,6 @@
 | A superseded leader has no effect (O1) | Nova's writes take no precondition. [HAProxy now refuses them](openstack-superseded-leader.md), unless the new leader [cannot reach it](openstack-fence-epochs.md). To wait for every HAProxy would make one failed node stop every command |
 | Rollback until the contract (O3) | Computes need new conductors, and `Service._check_minimum_version` refuses a service that is older than all records of its kind |
 | Pauses of at most 200 or 500 ms (G4, G7) | The downtime is a target for QEMU's estimate of the last copy. Once QEMU has stopped the guest, Nova enforces no deadline, and its API does not report the pause |
-| Reboots of 400 hosts within 8 h at a limit of 12 | Copies and reboots alone are forecast at 5.6 h. `plan` names the limit that fits |
 
 **Fixed part.** Two settings made pauses longer by design, and `check` now refuses them: `live_migration_downtime` above
 500, and `force_complete` on a timeout without post-copy. Such a cloud must change them before an upgrade.

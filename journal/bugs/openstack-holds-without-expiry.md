@@ -14,6 +14,6 @@ that the leader renews was rejected for the same reason, and because a node's st
 
 **Cost.** With the default timeouts, the expiry is 79 minutes. `hitless release OWNER` ends a hold earlier.
 
-The lead's other half, a release that stopped at the first dead HAProxy, was fixed with fixes-5/06.
+The other half of that suspicion, a release that stopped at the first dead HAProxy, was fixed with fixes-5/06.
 
 **Tests.** `tests/drivers/test_openstack_proxy_faults.py`, on a real HAProxy.

@@ -4,7 +4,8 @@
 
 **Symptom.** Pauses of 252 to 459 ms in 3 of 3 runs on one machine, where 0.1.0 passed 3 of 4. With cheaper probes, on two
 idle machines of 32 cores, 4 of 5 runs failed (261 to 429 ms). 400 and 2,000 hosts on separate machines had 805 and 658 ms.
-One run of 72 hosts and 800 guests had 201 ms. Only the runs below were traced.
+One run of 72 hosts and 800 guests had 201 ms. Only the runs below were traced. With 0.3.0,
+[3 of 6 runs on one machine](../measurements/morrow-one-machine.md) failed (204 to 236 ms), and the kernel moved no page in them.
 
 ## The trace
 

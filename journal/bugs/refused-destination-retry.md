@@ -17,6 +17,9 @@ the pause ends for each attempt: after 15 s, and then after twice as long each t
 under 45 s. `test_goes_on_within_30_s_after_the_evictions_have_failed_for_long` is expected to fail. The eight attempts before
 a `resume` is needed now span about 23 minutes instead of 40.
 
+Two other waits grow in the same way, and exceed O4's 30 s too: a drain behind a slow link is retried after up to 10 minutes, and a pause for a host that is lost repeatedly ends after up to 11.
+Neither has an expected failure of its own.
+
 **Test.** `tests/orchestrator/drain/test_search.py`, on the simulator.
 
 **Rejected.** Only a shorter delay: each attempt would end the pause, and the eighth would need a `resume` after

@@ -14,6 +14,7 @@ if its RAM fits one pause, and is otherwise `not_migratable`, with the cause.
 | A second mapping, however brief | The file has an access time, or `/proc/PID/maps` shows it. |
 | A duplicate made by `mremap`, however brief | A perf event on the call's tracepoint, filtered by the RAM's addresses (`syscall_counter.py`) |
 | A child, however it is reaped | A read-only anonymous page of the parent is no longer exclusive (`fork_canary.py`). A child that maps the RAM counts as long as it lives. |
+| A store to a page that is then unmapped, which discards its mark | `/proc/PID/maps` shows less than the whole RAM. |
 | io_uring's registered buffers (no test) | `VmPin` |
 
 **What failed.** The first fix used inotify, which reports nothing for AIO, or for the file that `memfd_create` opened, and so missed each guest of an earlier hypervisor. It found reaped children by
@@ -32,5 +33,8 @@ the exit of a hypervisor that is killed during a migration takes that much longe
 
 The tracepoint omits 32-bit programs. A kernel without it still migrates, with a warning, as it did before.
 
-**Tests.** `test_untracked_writes.py`, `test_change_of_copied_memory_by_a_system_call_reaches_the_destination` and
+**"All RAM" omitted a slice** that held data only during a last round which was then cancelled. That scan resets nothing, so the slice stayed untracked. If `MADV_REMOVE`
+made it a hole again, no later scan returned it, and the destination kept the old bytes. The tracker now returns such a slice until a reset tracks it.
+
+**Tests.** `test_untracked_writes.py`, `test_stale_memory.py`, `test_change_of_copied_memory_by_a_system_call_reaches_the_destination` and
 `test_large_guest_is_refused_only_while_a_child_can_write_its_ram`.

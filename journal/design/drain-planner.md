@@ -3,6 +3,8 @@
 All figures are simulated, on `scenarios/morrow-drain.toml` unless stated. Seeds 1 to 3 were used
 for tuning (1 to 8 for the wave alignment); the figures in the last section use 101 to 110.
 
+The alignment of waves and the choice by least waste have since been replaced: see [the order of drains](drain-order.md).
+
 ## Problem
 
 The bound for seed 1 is 19,973 s, and the goal is 1.15 times that without soak. The first version

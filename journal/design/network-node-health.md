@@ -18,6 +18,20 @@ a miss: detection takes at most 1.2 s instead of 1.0 s. The figures in this entr
 Powering off one of two nodes, with 40 guests pinged at about 100 Hz: the six guests examined lost
 pings for 0.2 to 0.9 s (one run).
 
+## On a lossy link
+
+One miss used to shorten the interval for all network nodes, so a congested link got up to five times the pings. With 16 nodes, a
+rack of 20 hosts then sent 3,200 a second. A confirmation now pings only the nodes that missed, and the others keep their 500 ms, so detection takes as long as before.
+Pings relative to a clean link, simulated with 16 nodes and independent losses for 1,000 s:
+
+| Loss | All nodes in each round | Only the suspects |
+|---|---|---|
+| 1% | 1.13 | 1.01 |
+| 10% | 2.83 | 1.11 |
+| 30% | 4.89 | 1.37 |
+
+It was found in the logs of 60 hosts on a machine that dropped packets, which changed their uplinks 2,400 times in 11 minutes. How much of that congestion the pings caused was not measured.
+
 ## Wrong guesses
 
 - **A permanent health address.** With the agent stopped, the node kept its traffic but learned no

@@ -117,3 +117,28 @@ The scripts' labs give glance-api a `stop_timeout_s` of 120, and defer the drain
 | A copy of openstack/12, whose importer is the first replica to switch | **No verdict**: a deferral during its drain failed the preflight |
 | That copy with the deferral, and openstack/02 and /10, with the preflight's fix | Passed |
 | openstack/05, /06, /07, /09 and /11, with the preflight's fix, at load averages of up to 68 | Passed |
+
+## Runs with the joined steps
+These followed [the last soaks](openstack-window.md#the-last-soaks) and the migration check, on 8 CPUs of a shared machine.
+
+| Run | Result |
+|---|---|
+| `make test-openstack` 1, at load averages of up to 248 | **Failed** in `test_upgrade`: 975 of 328,718 pings, and one new connection. Its other assertions held, and `test_rollback` lost none. The second cloud did not run. |
+| `make test-openstack` 2, at load averages of 30 to 65 | Passed in 28 min. `test_upgrade` lost 0 of 331,297 pings, and 0 of its 13,267 requests failed. The three known issues showed. |
+
+Nothing was fixed between them. During the first, four labs of the defect catalogue saturated eight other CPUs. When its first loss began, two
+hosts' ovs-vswitchd were blocked for 1.8 to 3.7 s with at most 15 ms of CPU time, while taps were added and deleted. That is the known stall, and is not fixed.
+
+## The last runs
+On 8 CPUs of a shared machine, at load averages of 70 to 125.
+
+| Run | Commit | Result |
+|---|---|---|
+| `make test-openstack` 3 | 22a18c9a | The first cloud passed. `test_rollback` lost 0 of 91,159 pings. `test_upgrade` took 670 s, lost 0 of 328,945 pings with round trips of up to 312 ms, and 0 of its 13,209 requests failed. In the second cloud, the known issue of the slow destination **failed** in its set-up; the other nine had their expected results. |
+| The second cloud, with a limit on that test's copy | 8e88ad75 | That test **failed** again, since it passed unexpectedly. The other nine had their expected results. |
+| That test alone, with a stall of libvirtd | | It showed the known issue, with a round trip of 1.26 s. |
+| Both commands of `make test-openstack` at once, on 8 CPUs each | b6f2c713 | Passed, and the three known issues showed. `test_rollback` lost 0 of 92,137 pings. `test_upgrade` took 638 s, lost 0 of 314,290 pings with round trips of up to 134 ms, and 0 of its 12,777 requests failed. |
+
+Both failures were races of the test, in which hitless takes no part. In the first, the copy took 0.4 s and ended between two polls. In the second, the destination's
+QEMU ran for 50 ms of each second, and the whole switchover of 21 ms fitted into one of those. The test now limits the copy until it has stopped the destination's
+libvirtd, which has to resume the guest, and continues that 1 s after the source has paused. Its limit of 500 ms is unchanged.

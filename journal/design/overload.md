@@ -40,5 +40,5 @@ until 1 to 2 s after the last one. While the queue is short, the rules cost one 
 | 7,859 | 8,056 | 265, 436 | 313, 664 | 2.6 |
 
 Throughput and recovery meet their targets of 85% and 5 s. **Refusals miss 200 ms.** A served request takes only 50 ms longer than a refused one, so the delay precedes the
-proxy's queue: it is in the proxy's one thread or in the load generator, and these runs do not tell which. On 8 shared CPUs, two runs served 63 and 57% of the peak, with
+proxy's queue: it is in the proxy's one thread or in the load generator, and these runs do not tell which. [It was the thread](leader-speed.md#the-ledger-and-the-api). On 8 shared CPUs, two runs served 63 and 57% of the peak, with
 refusals after 1.6 and 1.5 s.

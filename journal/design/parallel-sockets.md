@@ -41,6 +41,32 @@ inside the pause, each time for an RCU grace period, and now grows before. The t
 After both, on the shared machine: one switchover of 282 ms, and in the benchmark one migration with a round trip of 346 ms and two aborts after 372 and
 379 ms, as other work began. Six more all switched, with 283 to 325 ms. **10,000 connections are therefore possible but not dependable.** The two parallel phases are 70% of what remains.
 
+## Nine aborts that were no regression
+
+A later measurement aborted all nine migrations of 10,000 connections. `6ed2ae34` and the newest code were then traced alternately, twice, with 8 workers on 8 shared CPUs and no timeout. From the pause
+to the accepted checkpoint they took 326 and 270 ms, and 308 and 377 ms: no difference beyond the noise. The margin to 350 ms was only too thin for a slower machine.
+
+A socket costs 65 µs to read and 38 µs to restore in one thread, nearly all in system calls. Reading the options as integers would save 4 µs. Among eight workers, equal shares took 106 to 155 ms to read,
+and each worker had 650 to 790 page faults.
+
+| Change | What it gains alone |
+|---|---|
+| The workers take batches of 32 from a pipe | They end within 10 ms of each other, instead of 45. |
+| Each batch reuses the memory of the last | 200 to 250 page faults |
+| The destination creates its sockets before the pause | 7 of its 38 µs |
+| Three quarters of the CPUs, up to 24, instead of half | Not timed alone |
+| Rejected: a worker lists the connections | 62 ms in its one run, against 26 in the hypervisor's thread |
+
+Together, on 32 CPUs that ran nothing else, alternately, as the longest round trip in ms:
+
+| Before | After |
+|---|---|
+| Aborted at 355, 367, 376 | 361, 364, 340, with 1.5 CPUs stolen |
+| 321, 314, 310 | 288, 282, 262 |
+| 326, 389, 375 | 295, 283, 296 |
+
+Restoring while the source reads was not built. With both ends on one machine it gains little, and a socket that has to wait for a retry would be found after the destination had restored others.
+
 ## Typed state
 
 Release 4 carried a socket's urgent mark, pending error and four other values under reserved names among its options, and told 0.2.0's options

@@ -343,3 +343,21 @@ On the idle machine `qemu-large-guests.toml` passed twice, and was invalid once 
 
 **The dirty rate** comes from checksums of 1,024 to 4,096 pages of the memfd. A guest that rewrites pages with the same bytes is underestimated, and then
 fails after QEMU's 30 passes instead of being refused. A pool's throttle becomes QEMU's auto-converge; the tests show only that such a guest migrates.
+
+## The last runs
+
+On 8 CPUs of a shared machine. During the first four, another lab raised its load average to as much as 370; during the others it was about 120.
+
+| Run | Commit | Result |
+|---|---|---|
+| `make test-qemu` | 2e8623b8 | 37 tests passed, and [the known issue](../bugs/qemu-pauses.md) showed. |
+| A drain of a process guest with 16 of 512 MiB resident | 2e8623b8 | 15 MiB were copied, and 15 MiB were resident on the destination. |
+| `qemu-large-guests.toml` 1 | 2e8623b8 | **Failed** on an unexpected pause, [a bug](../bugs/drain-before-uncordon.md). The handoff paused its guest for 101 ms, and the migration for 136. |
+| 2, with its fix | 8e88ad75 | Passed, with 107 and 123 ms |
+| 3 | 8e88ad75 | Passed, with 44 and 124 ms |
+| 4 | 8e88ad75 | **Invalid**, with 81 and 105 ms and no violation |
+
+None of the four lost a ping. In the invalid one, both guests had clock gaps of 85 and 120 ms around the handoff. One then sent 21 pings to the other in 0.36 s,
+and the other none in the next 0.28 s, where the checker requires a mean interval of 15 ms. With two guests there is no other prober. The rule is unchanged.
+
+At 67515595, `benchmarks.qemu_migration` took 1.09, 1.07 and 1.01 s, with round trips of up to 126, 113 and 101 ms. Plain QEMU with 8 channels took 1.85, 1.93 and 1.92 s in between.

@@ -135,3 +135,47 @@ The four changes of the second row were not measured apart.
 - **Evidence.** Without a defect all samples are equal. Outside soaks and during drains, an interval therefore lasts 20 s. A run with a defect
   is sampled every second throughout.
 - What remains is spread widely: choosing destinations (14%), the loop (9%), the soaks' analysis (8%), and health checks every second.
+
+## The profile after the redesigns
+
+`morrow-drain.toml` took 82 s of CPU time on an otherwise idle machine that is slower than the one above, against a target of 20 s. Sampled at `8923c9bd`:
+
+| Share of the samples | Morrow | Region, first 200 s |
+|---|---|---|
+| `decide`, 3.4 calls for each simulated second, most around a health check that found nothing | 30% | 10% |
+| The planner: choosing hosts and destinations | 5% | 33% |
+| The planner: following migrations | 7% | 15% |
+| Evidence, its analysis, and the queries of the node agents | 11% | 3% |
+| The loop itself | 7% | 5% |
+| The network model | under 2% | 3% |
+
+The simulator's own code is under a fifth, so no change to it can reach the target. Waking a read's task once instead of twice, and copying no context for a
+timer, left the results equal and gained less than the noise of a busy machine (84 s). Sampling the health check less often would save about a third, but
+changes how soon a fault is found, which is what the simulator has to show. The remaining cost is the leader's own, and is the same in production.
+
+## A third profile
+
+Both profiles are still flat. Morrow's has `decide` at 28% and following migrations at 9%. The region's has the forecast at 16%, polls at 15%, `decide` at 13%, and the listing of members at 10%, mostly in the last pause.
+
+A large fleet's forecast now runs in a second process. Wall time of `hitless lab simulate`, alternately, on a busy machine:
+
+| | Before | After | Target |
+|---|---|---|---|
+| `morrow-drain.toml` | 61, 50, 48 s | 52, 52, 46 s | 20 s |
+| `region-drain.toml` | Not run; about 235 s of CPU time, and 65 for the forecast | 301 s; 243 to 277 s of CPU time on ten seeds | 180 s |
+
+So Morrow's gain is within the noise, and both targets are missed. Not tried: reusing the comparison of an unchanged listing, and reading a long copy's progress less often. By the profile each would save the region under 10%.
+
+## Against the drain at full size
+
+No latency was changed, because the only real runs of `morrow-drain-scaled.toml` had an older planner and a slower migration set-up, and neither finished.
+
+| | Simulated, after `c5344e4e` | [Run 4](../measurements/time-table-1.md) | [Run 6](../measurements/time-table-2.md) |
+|---|---|---|---|
+| Half and 90% of the hosts done | 295, 485 s | 327, 546 s | 350, 586 s |
+| One host, median | 43 s | 48 s | 54 s |
+| A migration of 2, 4, 8 and 16 MiB, median | 0.65, 1.1, 1.9, 3.7 s | 1.4, 1.7, 2.5, 4.3 s | 1.3, 1.6, 2.4, 4.2 s |
+
+The simulator is 10 to 20% short, and the gap is a constant 0.6 s for each migration on separate machines. On one idle machine `copy-ahead.toml` took 54.6 s without copy
+ahead, against 54.0 s simulated. With one and two hosts ahead the simulator was 15% and 34% too long, and with a limit of two 11%. With two ahead it moved more guests twice
+than the real runs did. A simulated link also carries its whole rate, whereas the forecast assumes `LINK_EFFICIENCY`.

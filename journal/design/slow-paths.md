@@ -46,13 +46,29 @@ A guest that did not converge on a slow path was treated as a busy guest, and it
 samples, chose the same host, and so on for ever. The first two retries after a slow copy now go elsewhere at once. With real
 processes, the lab above takes one attempt at the slow host and one at the healthy one (one run).
 
+## What a run of 400 real hosts showed
+
+With a rack at a tenth of its speed, two of its hosts kept their slots for 215 s with 11 and 12 aborts each, and 78 cancellations blamed healthy destinations.
+Its journal was not examined, so these causes come from reading the code, and no such run has confirmed the changes:
+
+- A slow source gave up its slot only if 600 s more remained than it needed, and that run had 400 s left. The margin is now one mean maintenance.
+- A small guest that took up to 2 s too long counted as normal, and cleared the suspects. Now only one within 1.5 times the typical time does.
+- Two slow sources that had sent to two hosts of one rack made that rack slow. A rack that is slow with two racks now explains their samples.
+- One restart of a guest gives a source with few guests only two peers, and three convict it. A guest is now restarted at most twice.
+- A guest that did not converge went to the same destination again, and its host waited 20 s even for a retry that was due later.
+
+In the simulated region, the hosts of a rack that became slow near the end started one by one over 870 s, in the order of their nominal times. A slow host that cannot wait now goes first.
+
+The next run of 400 real hosts, with those changes, showed what that rule costs. The rack's factor was its latest sample, which jumped between 3 and 10, so hosts were admitted at a high one and gave up at a low one:
+27 abandoned maintenances, and five attempts of one host. They also ignored the uplink, so a dozen held slots while four could copy. The factor is now a median of 16 samples, a host that starts because it cannot wait
+keeps its slot, and none starts while its rack's drains fill the uplink. Only the simulator has confirmed that. Four cancellations in that run blamed healthy hosts long after the fault; they were not traced.
+
 ## Open
 
 - A move is cancelled and then reserved again, so a create can take the other host's memory in between. The drain then waits, as after
   any abort. An atomic exchange would close that.
 - Samples are not journaled, so a new leader learns them again.
 - A driver that reports no `copied_mib` gives no sample.
-- No fleet of real processes has had a slow rack with this planner yet.
 
 ## A guest whose migrations fail
 

@@ -34,4 +34,4 @@ These were reasoned, not timed.
 
 A static fleet's finish was always "in 1.0 s": the forecast assumed 0.15 s for each host and never looked at those that were done. It now
 takes the mean time without migrations and pauses of the completed nodes of each role and strategy, and is renewed whenever their count
-has doubled. Copy times are still predicted, not measured.
+has doubled. [The dry run](forecast.md) has since replaced the rest.

@@ -120,6 +120,23 @@ must now agree. `test_window_probe_of_a_closed_connection_is_not_taken_for_its_r
   address a second or two after its link comes up. Reproduced without any agent. The test now waits for that.
 - `test_guide` listed a host's processes right after `finalize`, and one of them was gone later. By its PID it was a probe guest,
   which is deleted in the background. The test now requires their deletion first.
+  It failed again: counting the guests' processes missed one that was still being created, judging by its PID again. The test now first waits until the database has no probe tenant.
+
+## A control probe that missed its own stall
+
+`test_control_records_its_own_stall_on_every_cpu` once found no stall on a CPU after it had stopped the probe for 250 ms. This was a defect of the probe. It read the clock for its next
+round after it had sent the current one, so a stall between a probe's reply and that read left no trace. It now reads the clock first. Of 500 stops of 100 ms at random times, on eight busy CPUs,
+the probe missed 11 on some CPU before, and none after. Earlier runs may therefore have attributed a few stalls of the machine to the cloud. The test also waits for the record now, and not for 200 ms.
+
+## A test's proxy that outlived its standby
+
+The fixture `slow_link` once timed out waiting for its replication slot to become inactive. A standby that stops with unread data resets its connection, and the proxy closed its other side only after
+an orderly end. A forced reset left that side open before the fix, and closes it now. The runs [under stalls](stalled-tests-cloud.md) had not shown this race.
+
+## Handoffs in untimed tests
+
+The node agent's tests switch a small service by a real handoff, which its predecessor abandons after 80 ms. Two of them failed that way, once each, at low priority on an overloaded machine.
+They now run with the timed tests, so no lab runs beside them. No limit, workload or seed has changed. It is an easier condition, not a change of the product, and costs about a minute, or four if the timed tests run serially.
 
 ## Two labs on a virtual machine with CPU time for one
 

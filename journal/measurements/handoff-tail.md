@@ -25,5 +25,5 @@ no difference between them. The network agent was the last to serve in nine of t
 
 **Wrong guess.** The baseline waits twice 250 ms for a silent guest, which matched the p99 at full size. A traced run had no such wait, and the gates and gaps are nearly unchanged.
 
-**Not traced:** what the network agent waits for, and which commit added that. Its nftables and route changes take kernel locks that all hosts of a
+**Not traced here** ([a later entry](../design/serial-path.md) has the causes): what the network agent waits for, and which commit added that. Its nftables and route changes take kernel locks that all hosts of a
 one-machine lab share, so separate machines may not have this tail: there, [the switch's p99 was 182 ms and the gate's 372](time-table-1.md).

@@ -1,1 +1,1 @@
-"""Upgrades every layer of a running private cloud while its guests keep running."""
+"""Upgrades a running private cloud while its guests keep running."""

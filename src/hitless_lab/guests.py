@@ -29,7 +29,7 @@ from hitless_lab.layout import Layout, PlannedGuest
 from hitless_lab.load.http_client import HttpClient
 
 T = TypeVar("T")
-_CONNECTION_COUNT = 16
+_MIN_CONNECTION_COUNT = 16
 _REQUEST_TIMEOUT_S = 10
 _RETRY_TIMEOUT_S = 60
 _FIRST_FILLER_PORT = 10_000
@@ -117,21 +117,25 @@ async def create_initial_guests(
             volume_id=server["volume_id"],
         )
 
+    concurrency = max(_MIN_CONNECTION_COUNT, len(description.machines))
     with contextlib.closing(api):
-        await _run_on_each(create_tenant, tenants)
-        await _run_on_each(create_group, {g.group: g for g in layout.guests if g.group}.values())
-        await _run_on_each(create_guest, layout.guests)
+        await _run_on_each(create_tenant, tenants, concurrency)
+        groups = {plan.group: plan for plan in layout.guests if plan.group}
+        await _run_on_each(create_group, groups.values(), concurrency)
+        await _run_on_each(create_guest, layout.guests, concurrency)
     return tuple(guests[plan.name] for plan in layout.guests)
 
 
-async def _run_on_each(function: Callable[[T], Awaitable[None]], items: Iterable[T]) -> None:
+async def _run_on_each(
+    function: Callable[[T], Awaitable[None]], items: Iterable[T], concurrency: int
+) -> None:
     remaining = iter(items)
 
     async def run_remaining() -> None:
         for item in remaining:
             await function(item)
 
-    await run_concurrently(*(run_remaining() for _ in range(_CONNECTION_COUNT)))
+    await run_concurrently(*(run_remaining() for _ in range(concurrency)))
 
 
 async def _send_write(

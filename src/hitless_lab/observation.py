@@ -15,6 +15,7 @@ from hitless.orchestrator.model.records import Entry, MigrationFinished
 from hitless.rpc.tasks import Signal, wait_for_event
 from hitless_lab.checker.history import (
     HISTORY_DIRECTORY,
+    CalendarStart,
     Fault,
     History,
     OperationRequest,
@@ -37,7 +38,9 @@ from hitless_lab.probes.remote import RemoteMachine, RemoteShard, issue_observer
 from hitless_lab.probes.selection import (
     FINE_SAMPLE_SIZE,
     LINGER_S,
+    LOCAL_SETUP_S,
     LOOKAHEAD_INTERVAL_S,
+    REMOTE_SETUP_S,
     ProbeSelector,
 )
 from hitless_lab.probes.shard import ProbeSetting, ProbeShard, Shard
@@ -109,6 +112,7 @@ class Observation:
             scenario.probes.fast_interval_ms / 1000,
             scenario.seed,
             scenario.probes.waiting_interval_ms,
+            REMOTE_SETUP_S if description.machines else LOCAL_SETUP_S,
         )
         self._selector.coarse_ids = {g.guest_id for g in description.guests if g.plan.coarse_probes}
         self._selection_changed = asyncio.Event()
@@ -139,11 +143,14 @@ class Observation:
         await asyncio.gather(
             self._database.call(DatabaseObserver.start), self._journal.call(JournalFollower.start)
         )
-        if unresponsive_ids := await self._wait_until_connected(START_TIMEOUT_S):
-            raise LabError(
-                f"{len(unresponsive_ids)} guests did not answer within {START_TIMEOUT_S} s,"
-                f" such as {unresponsive_ids[0]}"
-            )
+        previous_count = len(self._population.guests)
+        while unresponsive_ids := await self._wait_until_connected(START_TIMEOUT_S):
+            if len(unresponsive_ids) >= previous_count:  # The wait continues while any connect.
+                raise LabError(
+                    f"{len(unresponsive_ids)} guests did not answer within {START_TIMEOUT_S} s,"
+                    f" such as {unresponsive_ids[0]}"
+                )
+            previous_count = len(unresponsive_ids)
         self._observers.raise_probe_priority()
         await self._traffic.call(ApiTraffic.start)
         await asyncio.gather(*(load.call(BulkLoad.start) for load in self._bulk_loads))
@@ -162,6 +169,13 @@ class Observation:
         """Call just before the command that moves the cloud to `release`."""
         self._cpu_meter = self._cpu_meter or CpuMeter()
         self._history.requests.append(OperationRequest(kind, release, time.time()))
+
+    def start_calendar(self) -> CalendarStart:
+        """The first call sets the time from which the scenario's calendar counts."""
+        if not self._history.calendar_starts:
+            guests = {g.guest_id: g.plan for g in self._description.guests if g.plan.named_guest}
+            self._history.calendar_starts.append(CalendarStart(time.time(), guests))
+        return self._history.calendar_starts[0]
 
     def record_fault_start(
         self,

@@ -12,7 +12,7 @@ from hitless.server.api.messages import ApplyRequest, PolicyChange, RollbackRequ
 from hitless_lab.faults.schedule import FaultSchedule
 from hitless_lab.launcher.units import count_cpus
 from hitless_lab.observation import Observation
-from hitless_lab.scenario import Scenario
+from hitless_lab.scenario import Scenario, get_rollback_policy
 from hitless_lab.scenario_values import Release
 
 _POLL_INTERVAL_S = 0.25
@@ -50,6 +50,8 @@ class ScenarioOperator:
         release = release or self._release
         if not self.last_refusal:
             self._observation.record_operation("upgrade", release)
+        start, calendar = self._observation.start_calendar(), self._scenario.calendar
+        self._policy = calendar.add_to_policy(self._policy, start.time, start.list_guest_ids())
         await self.client.apply(ApplyRequest(str(release), self._policy))
         self._release = release
 
@@ -58,7 +60,7 @@ class ScenarioOperator:
         release = self._scenario.upgrade.get_source(self._release)
         self._observation.record_operation("rollback", release)
         try:
-            await self.client.roll_back(RollbackRequest(self._policy))
+            await self.client.roll_back(RollbackRequest(get_rollback_policy(self._policy)))
         except ApiError as error:
             self._report_progress(f"The rollback was refused: {error}")
 
@@ -106,9 +108,13 @@ class ScenarioOperator:
 
     async def _handle_pause(self, status: Status, schedule: FaultSchedule) -> bool:
         """Resume once after the faults have ended; without a fault, a failed step is final."""
-        if not schedule.is_idle:
+        if not schedule.is_idle or status.awaits_window:
             return False
         if self._scenario.expected.final_state == "paused":
+            if self._policy.max_deferred_hosts and not status.needs_resume:
+                lost = schedule.unhealed_nodes.intersection(status.deferred_hosts)
+                # Any other pause ends by itself.
+                return all(item.subject.partition("/")[0] in lost for item in status.blockers)
             return not schedule.list_unfired_required_ids() or status.needs_resume
         if not status.needs_resume:
             return False

@@ -216,6 +216,14 @@ def _describe_milestone(record: records.Record) -> str:
             return f"Paused: {'; '.join(causes[:3])}"
         case records.Resumed():
             return "Resumed"
+        case records.HostDeferred(host, deferred, detail):
+            return f"Deferred {host}: {detail}" if deferred else f"Readmitted {host}"
+        case records.NodeFailed(node, blockers) if blockers:
+            return f"{node} failed: {blockers[0].detail}"
+        case records.LossFound(host, blockers):
+            return f"{host} repeats its gate: {blockers[0].detail}"
+        case records.NoiseFound(host):
+            return f"{host} loses packets on the previous release too"
         case records.ReadyToFinalize():
             return "Ready to finalize"
         case records.OperationFinished(state):

@@ -10,11 +10,12 @@ import msgspec
 from msgspec import Meta
 
 from hitless.orchestrator.driver import PauseReason
-from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.policy import Budgets, FailureBudget, Policy, Stages
 from hitless.protocol.configuration import ConfigurationError, Name, Strict, load_toml
 from hitless_cloud.services.limits import MAX_RULE_COUNT
 from hitless_lab.defects.model import Defect, resolve_defect
-from hitless_lab.scenario_faults import Action, Fault, RandomFaults, Target
+from hitless_lab.scenario_calendar import Calendar
+from hitless_lab.scenario_faults import Action, Fault, RandomFaults, RebootFaults, Target
 from hitless_lab.scenario_releases import ReleaseChain
 from hitless_lab.scenario_traffic import Traffic
 from hitless_lab.scenario_values import (
@@ -56,8 +57,14 @@ def _check_unique(key: str, values: Sequence[str]) -> None:
 
 class Upgrade(ReleaseChain, frozen=True):
     soak_s: NonNegative = 0
+    ramp_s: NonNegative | None = None  # By default, a share of `soak_s`.
+    wave_ratios: tuple[Ratio, ...] = ()
     max_hosts_in_maintenance: PositiveCount = 1
     max_hosts_in_maintenance_per_rack: PositiveCount | None = None
+    max_deferred_hosts: FailureBudget | None = None  # A count, or a share such as "3%".
+    copy_ahead_hosts: Count = 0
+    stages: Stages = ()
+    budgets: Budgets = ()
     window_s: Positive = 8 * 3600
     create_reserve_ratio: Ratio = Policy().create_reserve_ratio
     max_throttle_ratios: dict[Name, Annotated[float, Meta(ge=0, le=0.4)]] = {}  # By pool.
@@ -70,17 +77,29 @@ class Upgrade(ReleaseChain, frozen=True):
         super().__post_init__()
         resolve_defect(self.defect)
         msgspec.convert(msgspec.to_builtins(self.create_policy()), Policy)  # Checks its limits.
+        self.create_policy().check_selectors()
 
     def create_policy(self, *, finalize: bool = False) -> Policy:
         return Policy(
             max_hosts_in_maintenance=self.max_hosts_in_maintenance,
             max_hosts_in_maintenance_per_rack=self.max_hosts_in_maintenance_per_rack,
+            max_deferred_hosts=self.max_deferred_hosts or msgspec.UNSET,
+            copy_ahead_hosts=self.copy_ahead_hosts or msgspec.UNSET,
+            stages=self.stages or msgspec.UNSET,
+            budgets=self.budgets or msgspec.UNSET,
             soak_s=self.soak_s,
+            ramp_s=msgspec.UNSET if self.ramp_s is None else self.ramp_s,
+            wave_ratios=self.wave_ratios,
             window_s=self.window_s,
             finalize=finalize,
             create_reserve_ratio=self.create_reserve_ratio,
             max_throttle_ratios=self.max_throttle_ratios,
         )
+
+
+def get_rollback_policy(policy: Policy) -> Policy:
+    """A rollback keeps the upgrade's limits. Like `hitless rollback`, it has no soak or ramp."""
+    return msgspec.structs.replace(policy, soak_s=0, ramp_s=msgspec.UNSET, wave_ratios=())
 
 
 class RackClass(Strict, frozen=True):
@@ -106,6 +125,7 @@ class Fleet(Strict, frozen=True):
     racks: tuple[RackClass, ...] = ()  # Default: one rack.
     host_fill_ratio_range: tuple[Ratio, Ratio] | None = None  # Default: the same fill everywhere.
     reboot_required_ranges: tuple[tuple[Count, Count], ...] = ()
+    reboot_timeout_s: Annotated[float, Meta(gt=0, le=86400)] | None = None  # The manifest's.
     reboot_required_roles: tuple[Literal["control", "network"], ...] = ()
     reboot_duration_s: NonNegative = 5
     own_installations: bool = False  # Each node has a copy of hitless, which it can then upgrade.
@@ -130,6 +150,10 @@ class Fleet(Strict, frozen=True):
                     f"within [0, {self.host_count - 1}]"
                 )
         _check_range("host_fill_ratio_range", self.host_fill_ratio_range or (0, 0))
+
+    def get_reboot_timeout_s(self, longest_reboot_s: float) -> float:
+        """Return the timeout in the manifests of a lab."""
+        return self.reboot_timeout_s or min(86400, 2 * longest_reboot_s + 60)
 
     def get_hardware_class(self, node: str) -> str:
         """Return "" unless `node` is a host whose class names one."""
@@ -246,6 +270,8 @@ class ApiLoad(Strict, frozen=True):
     # retries on any connection, and so hides a control node that refuses only its own clients.
     keep_alive_client_count: Annotated[int, Meta(ge=0, le=100)] = 0
     soft_deleted_row_count: Annotated[int, Meta(ge=0, le=100_000_000)] = 0
+    # Of each HAProxy. A deployed one has a thread for each CPU, which here all nodes share.
+    proxy_thread_count: Annotated[int, Meta(ge=1, le=64)] = 1
 
 
 class Lifetime(Strict, frozen=True):
@@ -303,11 +329,13 @@ class Scenario(Strict, frozen=True):
     warmup_s: NonNegative = 10
     deadline_s: Positive = 8 * 3600
     upgrade: Upgrade = msgspec.field(default_factory=Upgrade)
+    calendar: Calendar = msgspec.field(default_factory=Calendar)
     migration: MigrationLinks = MigrationLinks()
     api: ApiLoad = ApiLoad()
     churn: Churn = Churn()
     probes: Probes = Probes()
     faults: tuple[Fault, ...] = ()
+    reboot_faults: RebootFaults = RebootFaults()
     random_faults: RandomFaults = RandomFaults()
     expected: Expected = Expected()
 
@@ -315,6 +343,12 @@ class Scenario(Strict, frozen=True):
         _check_unique("fault id", [fault.id for fault in self.faults])
         for fault in self.faults:
             _check_references(self, fault)
+        for blackout in self.calendar.blackouts:
+            name, _, index = blackout.subject.rpartition("-")
+            counts = {item.name: item.count * len(item.hosts) for item in self.guests.named_guests}
+            count = (counts | {"host": self.fleet.host_count}).get(name, 0)
+            if not (index.isdecimal() and int(index) < count):
+                raise ValueError(f"blackout subject={blackout.subject!r} is no host or named guest")
 
     def uses_action(self, action: Action) -> bool:
         drawn = self.random_faults

@@ -1,4 +1,4 @@
-"""The `[[faults]]` and `[random_faults]` tables of a scenario."""
+"""The `[[faults]]`, `[reboot_faults]` and `[random_faults]` tables of a scenario."""
 
 from typing import Annotated, Literal
 
@@ -29,6 +29,7 @@ EventName = Literal[
     "step_effect_observed",
     "handoff_started",
     "flow_programming_started",
+    "copy_ahead_started",
     "drain_started",
     "migration_copied_ratio",
     "reboot_started",
@@ -179,6 +180,20 @@ class Fault(Strict, frozen=True):
             raise ValueError(
                 f"fault {self.id}: action={self.action!r} hits one node, "
                 f"but target.database_role={role!r} selects several"
+            )
+
+
+class RebootFaults(Strict, frozen=True):
+    """The shares of the rebooting hosts that fail. The seed draws the hosts and their delays."""
+
+    lost_ratio: Ratio = 0  # They never return.
+    late_ratio: Ratio = 0
+    late_range_s: tuple[Positive, Positive] = (600, 7200)
+
+    def __post_init__(self) -> None:
+        if self.lost_ratio + self.late_ratio > 1:
+            raise ValueError(
+                f"lost_ratio={self.lost_ratio} and late_ratio={self.late_ratio} exceed 1 together"
             )
 
 

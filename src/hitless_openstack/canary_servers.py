@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from hitless_openstack.client import Client
 from hitless_openstack.config import CanaryConfig
 
+NO_VALID_HOST_MESSAGE = "No valid host"  # Nova gives that cause no code.
 _IDENTITY = {"name": "hitless-canary", "metadata": {"owner": "hitless"}}
 _MICROVERSION = "2.79"  # For `host` and `delete_on_termination`.
 _POLL_INTERVAL_S = 1.0
@@ -45,13 +46,11 @@ class CanaryServers:
         }
         server_id = (await self._post("/servers", {"server": body}))["server"]["id"]
         try:
-            async with self._limit_duration("boot"):
+            async with self.limit_duration("boot"):
                 server = CanaryServer(server_id, await self._wait_for_address(server_id))
-            async with self._limit_duration("attachment"):
+            async with self.limit_duration("attachment"):
                 await self._attach_volume(server_id)
-            async with self._limit_duration(f"first connection to {server.address}:{config.port}"):
-                while not await self.open_connection(server):
-                    await asyncio.sleep(_POLL_INTERVAL_S)
+            await self.wait_for_connection(server)
             yield server
         finally:
             with contextlib.suppress(ConnectionError):  # `delete_all` repeats it.
@@ -65,6 +64,11 @@ class CanaryServers:
             return False
         writer.close()
         return True
+
+    async def wait_for_connection(self, server: CanaryServer) -> None:
+        async with self.limit_duration(f"first connection to {server.address}:{self._config.port}"):
+            while not await self.open_connection(server):
+                await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def delete_all(self) -> None:
         """Also those of earlier leaders. An attached volume is deleted with its server."""
@@ -80,7 +84,7 @@ class CanaryServers:
                     await self._client.find(service, f"/{kind}/{item['id']}", "DELETE")
 
     @contextlib.asynccontextmanager
-    async def _limit_duration(self, stage: str) -> AsyncIterator[None]:
+    async def limit_duration(self, stage: str) -> AsyncIterator[None]:
         try:
             async with asyncio.timeout(self._config.timeout_s):
                 yield
@@ -110,9 +114,9 @@ class CanaryServers:
             if item["status"] == status:
                 return item
             if item["status"].lower() == "error":
-                message = item.get("fault", {}).get("message", "")  # Nova gives the cause no code.
+                message = item.get("fault", {}).get("message", "")
                 error_type = (
-                    NoValidHostError if message.startswith("No valid host") else CanaryError
+                    NoValidHostError if message.startswith(NO_VALID_HOST_MESSAGE) else CanaryError
                 )
                 raise error_type(f"the {kind} {item_id} has failed: {message}")
             await asyncio.sleep(_POLL_INTERVAL_S)

@@ -2,10 +2,14 @@
 
 A release starts pinned to its predecessor's compute RPC version. Its manifest's `unpin` command
 lifts the pin on one node and restarts the services there, since Nova reads the pin only at start.
+A host's pin follows the oldest compute service instead, so its `reload` command is enough.
 """
 
 import asyncio
 import contextlib
+import itertools
+import logging
+import secrets
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 
@@ -31,12 +35,17 @@ from hitless.orchestrator.driver import (
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
-from hitless.protocol.node_api import NodeApi, NodeUnreachableError
+from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeUnreachableError, StepOutcome
 from hitless.rpc.tasks import TaskSet
 from hitless_openstack.agents import Agent, Agents
 from hitless_openstack.canary_servers import CanaryServers
 from hitless_openstack.client import Client
-from hitless_openstack.config import UNPIN_COMMAND, OpenStackConfig
+from hitless_openstack.config import (
+    RELOAD_COMMAND,
+    RELOAD_GROUP_SIZE,
+    UNPIN_COMMAND,
+    OpenStackConfig,
+)
 from hitless_openstack.cordons import Cordons
 from hitless_openstack.evidence import Evidence, build_metrics
 from hitless_openstack.guest_checks import GuestChecks
@@ -53,10 +62,18 @@ from hitless_openstack.reservations import Reservations
 from hitless_openstack.server_holds import ServerHolds
 from hitless_openstack.state import State, StateStore
 
+_log = logging.getLogger(__name__)
 _UNPIN_OWNER = "unpin"
 # A restarted service answers RPCs 5 s before its first heartbeat.
 _HEARTBEAT_TIMEOUT_S = 20.0
+_HEALTH_STATUS_TIMEOUT_S = 0.5  # A deferred host may be off for hours, and must delay no check.
 _CHANGE_INTERVAL_S = 1.0  # Nova announces no changes over its API.
+_NO_CANARY_BLOCKER = Blocker(
+    "precondition_failed",
+    "canary",
+    "a soak has no evidence without `[server.driver.canary]`: configure it and restart the servers,"
+    " or resume with `--soak 0s`",
+)
 
 
 class OpenStackDriver:
@@ -85,7 +102,7 @@ class OpenStackDriver:
         self._occupancies = Occupancies(self._nova, self._store, providers)
         self._holds = ServerHolds(config, self._client, self._store)
         self._cordons = Cordons(self._nova, self._store, self._occupancies, self._holds)
-        self._migrations = Migrations(self._nova, self._store, config.max_copy_ratio)
+        self._migrations = Migrations(self._nova, self._store, config)
         self._hosts = Hosts(
             config, self._nova, self._store, self._occupancies, self._cordons, self._migrations
         )
@@ -101,6 +118,8 @@ class OpenStackDriver:
         self._tasks = TaskSet()
         self._unpinning_nodes: set[str] = set()  # Their services are down on purpose.
         self._unpin_baselines: dict[str, bytes] = {}  # Kept for a retry after the restart.
+        self._selections: dict[str, Mapping[str, str]] = {}  # By node.
+        self._reloadable_releases: set[str] = set()  # The latest protected host has reloaded them.
 
     async def warm_up(self) -> None:
         await self._database.refresh_connections()
@@ -145,7 +164,8 @@ class OpenStackDriver:
         if unreachable_only:
             exempt_nodes |= self._unpinning_nodes
             services = [s for s in services if s.state != "up" and s.host not in exempt_nodes]
-        return list(await asyncio.gather(*map(self._describe_member, services)))
+        timeout_s = _HEALTH_STATUS_TIMEOUT_S if unreachable_only else None
+        return list(await asyncio.gather(*(self._describe_member(s, timeout_s) for s in services)))
 
     async def get_version(self) -> CloudVersion:
         return (await self._store.get_confirmed_state()).version
@@ -167,12 +187,16 @@ class OpenStackDriver:
         names = [node.name for node in await self.list_nodes()]
         pinned = [name for name in names if self._store.state.unpinned.get(name) != release]
         others = [name for name in pinned if not self._hosts.is_host(name)]
-        group = others[:1] or pinned[: self._config.get_unpin_limit()]
-        unpins = (self._unpin_node(name, release) for name in group)
-        for error in await asyncio.gather(*unpins, return_exceptions=True):
-            if error is not None:
-                raise error
-        return len(group) == len(pinned)
+        # The conductors go first: they cache the oldest service version for the hosts.
+        if not others and release in self._reloadable_releases:
+            await self._reload_hosts(pinned[:RELOAD_GROUP_SIZE], release)
+        else:
+            group = others[:1] or pinned[: self._config.get_unpin_limit()]
+            unpins = (self._unpin_node(name, release) for name in group)
+            for error in await asyncio.gather(*unpins, return_exceptions=True):
+                if error is not None:
+                    raise error
+        return all(self._store.state.unpinned.get(name) == release for name in pinned)
 
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         problems = await find_setting_problems(self._nodes, await self.list_nodes(), bundle)
@@ -228,7 +252,8 @@ class OpenStackDriver:
             await self._cordons.cordon(node, owner)
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
-        if self._hosts.is_host(node):
+        # A removed host's cordon would disable its next deployment.
+        if self._hosts.is_host(node) or node in self._store.state.cordons:
             await self._cordons.uncordon(node, owner)
             if preferred is not None:
                 others = self._store.state.preferred - {node}
@@ -311,17 +336,19 @@ class OpenStackDriver:
         return time.monotonic() - started_at
 
     async def list_metrics(self) -> list[Metric]:
-        if not self._evidence:
-            detail = (
-                "a soak has no evidence without `[server.driver.canary]`: configure it and restart"
-                " the servers, or resume with `--soak 0s`"
-            )
-            raise BlockedError(Blocker("precondition_failed", "canary", detail))
-        return build_metrics(tuple(sorted({node.role for node in self._config.nodes})))
+        if not (self._evidence and self._config.canary):
+            raise BlockedError(_NO_CANARY_BLOCKER)
+        roles = tuple(sorted({node.role for node in self._config.nodes}))
+        return build_metrics(roles, self._config.canary.timeout_s)
 
     async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
         open_hosts = [name for name, host in self._hosts.latest.items() if not host.cordons]
         return self._evidence.collect_samples(nodes, open_hosts[:1]) if self._evidence else []
+
+    async def check_migration(self, host: str, peers: Sequence[str]) -> list[Blocker] | None:
+        if not self._evidence:
+            return [_NO_CANARY_BLOCKER]
+        return await self._evidence.check_migration(host, peers, await self._hosts.load_hosts())
 
     async def stop_evidence(self) -> None:
         if self._evidence:
@@ -389,14 +416,14 @@ class OpenStackDriver:
         old_nodes = {m.node for m in members if m.release == self._store.state.version.floor}
         return len(members) > 1 and old_nodes == {node}
 
-    async def _describe_member(self, service: Service) -> Member:
+    async def _describe_member(self, service: Service, timeout_s: float | None = None) -> Member:
         """Nova's API hides service versions. Without its node agent's word, a service is old."""
         state = self._store.state
         release = state.version.floor
         if any(node.name == service.host for node in self._config.nodes):
             with contextlib.suppress(NodeUnreachableError):
-                status = await self._nodes.get_status(service.host)
-                release = status.selected.get(service.binary, release)
+                selected = await self._load_selection(service.host, timeout_s)
+                release = selected.get(service.binary, release)
         acknowledged = state.version.cap in (
             state.version.contracted,
             state.unpinned.get(service.host),
@@ -404,15 +431,45 @@ class OpenStackDriver:
         is_up = service.state == "up"
         return Member(service.host, service.binary, service.id, release, is_up, acknowledged)
 
+    async def _load_selection(self, node: str, timeout_s: float | None) -> Mapping[str, str]:
+        """Return the release of each component. After `timeout_s`, the previous answer serves."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                self._selections[node] = (await self._nodes.get_status(node)).selected
+        return self._selections.get(node, {})
+
+    async def _reload_hosts(self, hosts: Sequence[str], release: str) -> None:
+        """They stay in service. After a failure, `_unpin_node` continues with that host."""
+        results = await asyncio.gather(*(self._reload_host(name, release) for name in hosts))
+        if not all(results):
+            self._reloadable_releases.discard(release)
+        async with self._store.edit() as state:
+            state.unpinned |= dict.fromkeys(itertools.compress(hosts, results), release)
+
+    async def _reload_host(self, host: str, release: str) -> bool:
+        """Return False if `host` needs a restart, as with a bundle that lacks the command."""
+        step_id = f"{release}/{RELOAD_COMMAND}/{secrets.token_hex(8)}"  # A repeat is harmless.
+        try:
+            outcome = await self._nodes.run_command(host, step_id, release, RELOAD_COMMAND)
+        except (NodeRefusedError, NodeUnreachableError) as error:
+            outcome = StepOutcome("failed", detail=str(error))
+        if outcome.state != "succeeded":
+            _log.warning("%s cannot reload nova-compute: %s", host, outcome.detail.strip())
+        return outcome.state == "succeeded"
+
     async def _unpin_node(self, node: str, release: str) -> None:
+        """A host is cordoned and its servers are held, so a reload that ends it loses nothing."""
         await self.cordon(node, _UNPIN_OWNER)
         if node not in self._unpin_baselines:
             self._unpin_baselines[node] = await self.record_baseline(node)
         await self.prepare_switch(node)
         self._unpinning_nodes.add(node)
         try:
+            has_reloaded = self._hosts.is_host(node) and await self._reload_host(node, release)
             try:
-                await self._run_command(node, release, UNPIN_COMMAND, f"{release}/{UNPIN_COMMAND}")
+                if not has_reloaded:
+                    key = f"{release}/{UNPIN_COMMAND}"
+                    await self._run_command(node, release, UNPIN_COMMAND, key)
             except BlockedError:
                 await self.finish_switch(node)
                 raise
@@ -426,6 +483,8 @@ class OpenStackDriver:
         await self.uncordon(node, _UNPIN_OWNER)
         async with self._store.edit() as state:
             state.unpinned[node] = release
+        if has_reloaded:
+            self._reloadable_releases.add(release)
 
     async def _wait_for_heartbeats(self, node: str) -> list[Service]:
         """Return the services of `node` once all are up, or after `_HEARTBEAT_TIMEOUT_S`."""

@@ -10,9 +10,10 @@ import collections
 import itertools
 import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
-from hitless.orchestrator.driver import BlockedError, Metric, Node, Sample
+from hitless.orchestrator.driver import BlockedError, Blocker, Metric, Node, Sample
+from hitless.placement.model import Host
 from hitless.rpc.tasks import TaskSet
 from hitless_openstack.canary_servers import (
     CanaryError,
@@ -21,6 +22,7 @@ from hitless_openstack.canary_servers import (
     NoValidHostError,
 )
 from hitless_openstack.config import COMPUTE_ROLE
+from hitless_openstack.migration_check import MigrationCheck
 from hitless_openstack.nova import Nova
 
 CONNECTIONS_METRIC = "canary.failed_connections"
@@ -34,11 +36,11 @@ _BOOT_INTERVAL_S = 5.0
 _log = logging.getLogger(__name__)
 
 
-def build_metrics(roles: tuple[str, ...]) -> list[Metric]:
+def build_metrics(roles: tuple[str, ...], boot_timeout_s: float) -> list[Metric]:
     return [
         Metric(CONNECTIONS_METRIC, "ratio", roles, min_effect=0.1, reason="guest_probe_failed"),
         Metric(BOOTS_METRIC, "event", roles, reason="guest_probe_failed"),
-        Metric(COVERAGE_METRIC, "event", roles, is_required=True),
+        Metric(COVERAGE_METRIC, "event", roles, is_required=True, start_timeout_s=boot_timeout_s),
     ]
 
 
@@ -50,6 +52,7 @@ class Evidence:
         self._tasks = TaskSet()
         self._probes: dict[str, asyncio.Task[None]] = {}  # By host.
         self._boot_loop: asyncio.Task[None] | None = None
+        self._removal_count = 0
         # Whether each trial failed, by host and metric.
         self._trials: dict[tuple[str, str], list[bool]] = collections.defaultdict(list)
 
@@ -73,6 +76,17 @@ class Evidence:
                 samples.append(Sample(node.name, metric, len(failures), sum(failures)))
         return samples
 
+    async def check_migration(
+        self, host: str, peers: Sequence[str], hosts: Mapping[str, Host]
+    ) -> list[Blocker] | None:
+        """Return None if `remove_probes` may have deleted the server meanwhile."""
+        removal_count, check = self._removal_count, MigrationCheck(self._nova, self._servers)
+        try:
+            blockers = await check.check_host(host, peers, hosts)
+        except BlockedError as error:
+            blockers = list(error.blockers)
+        return blockers if removal_count == self._removal_count else None
+
     async def cancel_probes(self) -> None:
         await self._tasks.cancel()
         self._probes.clear()
@@ -80,6 +94,7 @@ class Evidence:
         self._boot_loop = None
 
     async def remove_probes(self) -> None:
+        self._removal_count += 1
         await self.cancel_probes()
         await self._servers.delete_all()
 

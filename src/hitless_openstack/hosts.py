@@ -2,7 +2,7 @@
 
 import collections
 import itertools
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 import msgspec
 
@@ -13,9 +13,8 @@ from hitless_openstack.cordons import DISABLED_REASON, Cordons
 from hitless_openstack.migrations import Migrations
 from hitless_openstack.nova import Aggregate, Nova, Server, ServerGroup, Service
 from hitless_openstack.occupancy import Occupancies, Occupancy
+from hitless_openstack.pacing import estimate_link_idle_s
 from hitless_openstack.state import StateStore
-
-_MAX_MIGRATION_COUNT = 4  # That the drain planner starts together on one link.
 
 
 class Hosts:
@@ -32,6 +31,7 @@ class Hosts:
         self.latest_groups: dict[str, ServerGroup] = {}  # By server ID.
         self.latest_traits: dict[str, tuple[str, ...]] = {}  # By server ID.
         self._pools: dict[str, str] | None = None  # By host.
+        self._zones: dict[str, str] = {}  # By host. Nova's default zone is omitted.
         self._nodes = {node.name: node for node in config.nodes if node.role == COMPUTE_ROLE}
         self._config = config
         self._nova = nova
@@ -63,7 +63,14 @@ class Hosts:
         traits = {server.id: server.flavor.list_traits() for server in servers}
         self.latest_traits = self.latest_traits | traits if only else traits
         if self._pools is None or not only:
-            self._pools = _build_pools(await self._nova.list_aggregates())
+            aggregates = await self._nova.list_aggregates()
+            self._pools = _build_pools(aggregates)
+            self._zones = {
+                host: zone
+                for item in aggregates
+                if (zone := item.metadata.get("availability_zone"))
+                for host in item.hosts
+            }
         hosts = {
             name: self._build_host(
                 service, occupancies[name], self._pools.get(name, "general"), revision
@@ -106,6 +113,8 @@ class Hosts:
         is_own_cordon = bool(cordons) and service.disabled_reason == DISABLED_REASON
         if service.state != "up" or (service.status != "enabled" and not is_own_cordon):
             cordons.append("nova")
+        mib_per_s = self._migrations.throughput.mib_per_s
+        idle_s = estimate_link_idle_s(self._config, [g.memory_mib / mib_per_s for g in resident])
         return Host(
             name,
             self._nodes[name].rack,
@@ -114,26 +123,13 @@ class Hosts:
             sum(guest.memory_mib for guest in resident + incoming),
             tuple(cordons),
             name in state.preferred,
-            self._config.migration_mib_per_s,
+            mib_per_s,
             revision=revision,
             guests=resident,
             incoming=incoming,
-            migration_overhead_s=self._estimate_link_idle_s(resident),
+            migration_overhead_s=idle_s / max(len(resident), 1),
+            zone=self._zones.get(name, ""),
         )
-
-    def _estimate_link_idle_s(self, guests: Sequence[Guest]) -> float:
-        """Return, for each guest, the time in which no migration of a drain is copying.
-
-        The concurrent migrations form a closed queueing network, which mean value analysis solves.
-        """
-        config = self._config
-        memory_mib = sum(guest.memory_mib for guest in guests) / max(len(guests), 1)
-        copy_s, queue_length, interval_s = memory_mib / config.migration_mib_per_s, 0.0, 0.0
-        for count in range(1, min(config.max_concurrent_live_migrations, _MAX_MIGRATION_COUNT) + 1):
-            shared_copy_s = copy_s * (1 + queue_length)
-            interval_s = (shared_copy_s + config.migration_overhead_s) / count
-            queue_length = shared_copy_s / interval_s
-        return interval_s - copy_s
 
 
 def _build_pools(aggregates: Iterable[Aggregate]) -> dict[str, str]:

@@ -15,9 +15,12 @@ import msgspec
 
 from hitless.orchestrator.driver import Migration, Move
 from hitless_openstack.client import RequestRefusedError
+from hitless_openstack.config import OpenStackConfig
 from hitless_openstack.nova import PAUSED_POWER_STATE, RUNNING_POWER_STATE, Nova, Server
 from hitless_openstack.occupancy import CLEANUP_TIMEOUT_S, get_reservation_id
+from hitless_openstack.pacing import compute_start_interval_s
 from hitless_openstack.state import StateStore
+from hitless_openstack.throughput import Throughput
 
 _RETAINED_COUNT = 200  # Of finished migrations.
 # Nova 33 rolls an aborted copy back, then sets the server to ERROR. It is watched for this long.
@@ -34,15 +37,19 @@ def _is_unfinished(migration: Migration) -> bool:
 
 
 class Migrations:
-    def __init__(self, nova: Nova, store: StateStore, max_copy_ratio: float) -> None:
-        self._max_copy_ratio = max_copy_ratio
+    def __init__(self, nova: Nova, store: StateStore, config: OpenStackConfig) -> None:
+        self.throughput = Throughput(config.migration_mib_per_s)
+        self._config = config
+        self._max_copy_ratio = config.max_copy_ratio
+        self._next_start_times: dict[str, float] = {}  # By source.
         self._diverging_ids: set[str] = set()  # Of migrations that have exceeded that ratio.
         self._nova = nova
         self._store = store
         self._lock = asyncio.Lock()  # A migration that is being requested looks like a failed one.
         # The deadline and the source's consumer IDs, by migration ID.
         self._cleanups: dict[str, tuple[float, list[str]]] = {}
-        self._progress: dict[str, Migration] = {}  # Of running migrations; not worth a write.
+        # Of running migrations, and of reserved ones whose start is delayed; not worth a write.
+        self._progress: dict[str, Migration] = {}
         # Whether Nova has accepted the abort, by migration ID. A new leader cancels again.
         self._cancellations: dict[str, bool] = {}
         self._abort_deadlines: dict[str, float] = {}  # By migration ID.
@@ -60,14 +67,18 @@ class Migrations:
     async def _request(self, migration: Migration, link_mib_per_s: float) -> None:
         """Nova moves no server that has a task, so that one keeps its reservation and waits."""
         move, key = migration.move, migration.move.migration_id
+        now = time.monotonic()
+        delayed = msgspec.structs.replace(
+            migration, state="running", link_mib_per_s=link_mib_per_s, is_waiting=True
+        )
+        if now < self._next_start_times.get(move.source, now):
+            self._progress[key] = delayed
+            return
         server = await self._nova.find_server(move.guest_id)
-        if server and server.task_state and not server.is_deleted:
-            now = time.monotonic()
-            if now < self._start_deadlines.setdefault(key, now + TASK_TIMEOUT_S):
-                self._progress[key] = msgspec.structs.replace(
-                    migration, state="running", link_mib_per_s=link_mib_per_s, is_waiting=True
-                )
-                return
+        is_busy = server and server.task_state and not server.is_deleted
+        if is_busy and now < self._start_deadlines.setdefault(key, now + TASK_TIMEOUT_S):
+            self._progress[key] = delayed
+            return
         await self._nova.delete_allocations(get_reservation_id(move))
         if server is None or server.is_deleted or server.host != move.source or not server.can_move:
             await self._update(migration, state="aborted", reason="cancelled")
@@ -82,6 +93,10 @@ class Migrations:
                 has_changed = await self._nova.find_server(move.guest_id) != server
                 reason = "cancelled" if has_changed else "failed"
                 await self._update(migration, state="aborted", reason=reason, detail=str(error))
+                return
+            copy_s = server.flavor.ram / self.throughput.mib_per_s
+            interval_s = compute_start_interval_s(self._config, copy_s)
+            self._next_start_times[move.source] = now + interval_s
 
     async def repair_server(self, server: Server) -> Server:
         """Reset an ERROR that Nova has set after the end of an aborted migration was reported."""
@@ -121,9 +136,9 @@ class Migrations:
             for error in await asyncio.gather(*map(self._observe, running), return_exceptions=True):
                 if error is not None:
                     raise error
-            for key in list(self._start_deadlines):
-                link_mib_per_s = self._progress[key].link_mib_per_s
-                await self._request(self._store.state.migrations[key], link_mib_per_s)
+            for key, progress in list(self._progress.items()):
+                if (migration := self._store.state.migrations[key]).state == "reserved":
+                    await self._request(migration, progress.link_mib_per_s)
         migrations = (self._store.state.migrations | self._progress).items()
         return [item for key, item in migrations if _is_unfinished(item) or key in migration_ids]
 
@@ -137,8 +152,14 @@ class Migrations:
         elif server.host == migration.move.destination and server.status == "VERIFY_RESIZE":
             await self._confirm_cold_move(migration.move)
         elif server.host == migration.move.destination and server.status != "ERROR":
+            key = migration.move.migration_id
+            copied_mib = max(self._progress.get(key, migration).copied_mib, server.flavor.ram)
             if await self._has_cleanup_ended(migration.move, is_deleted=False):
-                await self._update(migration, state="completed", copied_mib=server.flavor.ram)
+                await self._update(migration, state="completed", copied_mib=copied_mib)
+            else:
+                self._progress[key] = msgspec.structs.replace(
+                    migration, copied_mib=copied_mib, has_switched=True
+                )
         else:
             key = migration.move.migration_id
             is_cancelled, now = self._cancellations.get(key), time.monotonic()
@@ -149,7 +170,7 @@ class Migrations:
                 key, now + _ABORT_OBSERVATION_S
             ):
                 return
-            detail = await self._describe_failure(server)
+            detail = await self._nova.describe_failed_migration(server)
             reason = "cancelled" if is_cancelled and server.status != "ERROR" else "failed"
             if reason == "cancelled" and key in self._diverging_ids:
                 reason = "not_converging"
@@ -181,13 +202,6 @@ class Migrations:
                 if error.status_code not in _ENDED_STATUSES:
                     raise
 
-    async def _describe_failure(self, server: Server) -> str:
-        """Nova accepts the request first, so its scheduler's refusal is only in the action log."""
-        name = "migrate" if server.status == "SHUTOFF" else "live-migration"
-        action = await self._nova.find_last_action(server.id, name)
-        errors = await self._nova.list_action_errors(server.id, action) if action else []
-        return ": ".join([f"the server is {server.status} on {server.host}", *errors[:1]])
-
     async def _follow_copy(self, migration: Migration, server: Server) -> None:
         """Record the progress, and send a pending abort as soon as Nova can accept one."""
         key, server_id = migration.move.migration_id, migration.move.guest_id
@@ -198,6 +212,8 @@ class Migrations:
             is_waiting=server.status == "RESIZE"
             or bool(record and record.status in ("queued", "preparing")),
         )
+        if record:
+            self.throughput.add_progress(migration.move, record.copied_mib, time.monotonic())
         max_bytes = self._max_copy_ratio * server.flavor.ram * 2**20
         is_diverging = record is not None and (record.memory_processed_bytes or 0) > max_bytes
         if is_diverging and key not in self._diverging_ids:
@@ -240,6 +256,7 @@ class Migrations:
             for expired_key in finished[:-_RETAINED_COUNT]:
                 del state.migrations[expired_key]
         self._diverging_ids.discard(key)
+        self.throughput.remove_migration(key)
         self._repaired_ids &= self._store.state.migrations.keys()
         for times in (self._abort_deadlines, self._abort_times, self._start_deadlines):
             times.pop(key, None)

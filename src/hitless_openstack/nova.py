@@ -122,6 +122,7 @@ class _ServiceHost(msgspec.Struct):
 class Hypervisor(msgspec.Struct):
     id: str  # Also the UUID of its resource provider.
     service: _ServiceHost
+    hypervisor_version: int = 0  # Of QEMU.
 
 
 class Nova:
@@ -186,11 +187,18 @@ class Nova:
         actions = await self.list_actions(server_id)
         return next((action for action in actions if action.action == name), None)
 
-    async def list_action_errors(self, server_id: str, action: ServerAction) -> list[str]:
+    async def _list_action_errors(self, server_id: str, action: ServerAction) -> list[str]:
         path = f"/servers/{server_id}/os-instance-actions/{action.request_id}"
         document = await self._find(path, microversion=_EVENT_DETAILS_MICROVERSION)
         events = document["instanceAction"].get("events", []) if document else []
         return [event["details"] for event in events if event.get("details")]
+
+    async def describe_failed_migration(self, server: Server) -> str:
+        """Nova accepts the request first, so its scheduler's refusal is only in the action log."""
+        name = "migrate" if server.status == "SHUTOFF" else "live-migration"
+        action = await self.find_last_action(server.id, name)
+        errors = await self._list_action_errors(server.id, action) if action else []
+        return ": ".join([f"the server is {server.status} on {server.host}", *errors[:1]])
 
     async def list_server_groups(self) -> list[ServerGroup]:
         groups: list[ServerGroup] = []

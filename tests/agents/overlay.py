@@ -30,6 +30,7 @@ from tests.agents.support import (
     NETWORK,
     Conductor,
     NodeFiles,
+    assert_no_problems,
     connect_agent,
     import_release,
     query_problems,
@@ -141,6 +142,9 @@ class Node(Namespace):
 
     def query_problems(self):
         return self.run(query_problems(self.agent, FLOWS_QUERY))
+
+    def assert_no_problems(self):
+        self.run(assert_no_problems(self.agent, FLOWS_QUERY))
 
     def list_generations(self):
         words = self.execute("nft", "list", "chains").split()
@@ -266,17 +270,18 @@ def is_received(server, timeout_s=0.2):
 
 
 @contextlib.contextmanager
-def assert_no_loss(*paths, max_count=30_000):
+def assert_no_loss(*paths, max_count=30_000, timeout_s=5):
     """Send numbered datagrams along each (namespace, address) while the block runs."""
     stopped, outcomes = threading.Event(), []
 
     def send_probes(client, address):
+        client.settimeout(timeout_s)
         for sequence in itertools.takewhile(lambda _: not stopped.wait(0.002), range(max_count)):
             client.sendto(b"%d" % sequence, (address, ECHO_PORT))
             try:
-                outcomes.append(client.recv(100) == b"%d" % sequence)
+                outcomes.append((address, sequence, int(client.recv(100))))
             except TimeoutError:
-                outcomes.append(False)
+                outcomes.append((address, sequence, None))
 
     arguments = [(namespace.open_socket(), address) for namespace, address in paths]
     threads = [threading.Thread(target=send_probes, args=item) for item in arguments]
@@ -289,4 +294,5 @@ def assert_no_loss(*paths, max_count=30_000):
         stopped.set()
         for thread in threads:
             thread.join()
-    assert all(outcomes), f"{outcomes.count(False)} of {len(outcomes)} probes were lost"
+    failures = [item for item in outcomes if item[1] != item[2]]
+    assert not failures, f"{len(failures)} of {len(outcomes)} replies are wrong: {failures[:3]}"

@@ -3,12 +3,14 @@
 import asyncio
 import importlib
 import os
+from unittest import mock
 
 import msgspec
 
 from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless_cloud.compat.membership import NodeDescription, VersionState
+from hitless_cloud.services import checks
 from hitless_cloud.services.checks import CheckReply
 from hitless_cloud.services.config import CloudConfig, ConductorAddress, NetworkConfig
 from hitless_cloud.services.messages import Acknowledgement
@@ -90,6 +92,13 @@ async def start_agent(agent):
 
 async def query_problems(agent, name):
     return msgspec.msgpack.decode(await agent.answer_query(name, b""), type=CheckReply).problems
+
+
+async def assert_no_problems(agent, name):
+    """The tests' short `CONVERGENCE_TIMEOUT_S` suits only a query that expects a problem."""
+    with mock.patch.object(checks, "CONVERGENCE_TIMEOUT_S", 5):
+        problems = await query_problems(agent, name)
+    assert not problems, problems
 
 
 async def start_storage_agent(files, release, **version_state):

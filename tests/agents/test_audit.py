@@ -71,8 +71,14 @@ def disable_periodic_audit(monkeypatch):
 
 
 @contextlib.contextmanager
-def suspend_repairs(agent):
-    agent._apply = agent._write_health_addresses = lambda *arguments: None
+def suspend_repairs(node):
+    def replace_methods():
+        agent._apply = agent._write_health_addresses = lambda *arguments: None
+
+    agent = node.agent
+    node.call(replace_methods)
+    if writer := getattr(agent, "_writer", None):  # A gateway's renewal may be in progress.
+        writer.submit(lambda: None).result()
     yield
     del agent._apply, agent._write_health_addresses
 
@@ -84,13 +90,14 @@ def read_live_state(node):
 
 
 @pytest.mark.parametrize("role", ["host", "network"])
+@pytest.mark.timed
 def test_query_reports_each_damage_and_the_agent_repairs_it(overlay, role):
     node = overlay.hosts[0] if role == "host" else overlay.gateways[0]
     overlay.route_through(11)
     for damage in SHARED_DAMAGE + (HOST_DAMAGE if role == "host" else GATEWAY_DAMAGE):
         block_until(lambda: len(node.list_generations()) == 1)
         command = damage.replace("PREFIX", node.list_generations()[0])
-        with suspend_repairs(node.agent):
+        with suspend_repairs(node):
             node.execute("sh", "-c", command)
             assert node.query_problems() != (), damage
         node.call(node.agent._apply, "everything")
@@ -112,10 +119,11 @@ def test_another_table_with_the_same_names_is_no_damage(overlay):
     gateway.execute("nft", f"add table inet other; add set inet other {name} {{ type mark; }}")
     gateway.execute("nft", "add chain inet other dispatch")
     generations = gateway.list_generations()
-    assert gateway.query_problems() == ()
+    gateway.assert_no_problems()
     assert gateway.list_generations() == generations
 
 
+@pytest.mark.timed
 def test_settings_are_repaired_without_a_conductor(overlay):
     host = overlay.hosts[0]
     host.switch_agent(host.prepare_agent(1, Conductor()))
@@ -165,6 +173,7 @@ def test_idle_successor_with_other_settings_changes_nothing(overlay, role, monke
 
 
 @pytest.mark.parametrize("damage", ["flush ruleset", "add table inet hitless { flags dormant; }"])
+@pytest.mark.timed
 def test_host_without_its_table_denies_everything_until_the_repair(overlay, damage):
     host, guest = overlay.hosts[0], overlay.guests[0]
     receivers = [guest.open_socket(address=("", 9)), host.open_socket(address=("", 9))]

@@ -33,7 +33,7 @@ def test_routes_and_health_addresses_are_written_beside_the_event_loop(overlay, 
     assert set(writes) == {(RTM_NEWADDR, False), (RTM_NEWROUTE, False)}
     assert applied_revision == 5
     block_until(lambda: ReportRoutes(6) in gateway.conductor.reports)
-    assert gateway.query_problems() == ()
+    gateway.assert_no_problems()
 
 
 def record_writing_threads(monkeypatch):

@@ -17,6 +17,7 @@ from hitless_cloud.services.hypervisor import messages as hypervisor
 from hitless_cloud.services.local import serve_locally
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
+    COMPLETED_CODE,
     REVISION_STEP,
     Acknowledgement,
     GuestEvent,
@@ -34,6 +35,7 @@ from hitless_cloud.services.network import messages as network
 from tests.agents.support import (
     Conductor,
     NodeFiles,
+    assert_no_problems,
     connect_agent,
     import_release,
     query_problems,
@@ -50,28 +52,29 @@ class Host:
         self.conductor = Conductor()
         self.conductor.state = HostState(0, ())
         self.guests, self.connected_guest_ids, self.requests = {}, set(), []
+        self.migrations = []  # Of each AdvanceMigration.
         self.discovery_complete = True
         self.refusal = self.start_error = None
         self.launching_guests = {}  # Listed once a later request for a guest has waited for them.
 
-    async def start(self):
-        self.storage = await start_storage_agent(self.files, 1)
+    async def start(self, release=1):
+        self.storage = await start_storage_agent(self.files, release)
         hypervisor_handlers = dict.fromkeys(hypervisor.HYPERVISOR_REQUESTS, self._answer)
         network_handlers = dict.fromkeys(network.NETWORK_REQUESTS, self._answer)
-        stand_in = self._create_agent("stand_in", 1)
+        stand_in = self._create_agent("stand_in", release)
         self.listeners = [
             await serve_locally(stand_in, {}, hypervisor.SOCKET_NAME, hypervisor_handlers),
             await serve_locally(stand_in, {}, network.SOCKET_NAME, network_handlers),
         ]
-        await self.start_compute_agent(1)
+        await self.start_compute_agent(release, cap=release)
 
     def _create_agent(self, component, release):
         context = self.files.create_context(component, release)
         return ComputeAgent(context, import_release(release, "messages").CODEC)
 
-    async def start_compute_agent(self, release):
+    async def start_compute_agent(self, release, cap=None):
         self.compute = self._create_agent("compute_agent", release)
-        await connect_agent(self.compute, self.conductor).prepare()
+        await connect_agent(self.compute, self.conductor, cap).prepare()
         await start_agent(self.compute)
 
     async def _answer(self, peer, request):
@@ -97,6 +100,8 @@ class Host:
                 self.guests.pop(guest_id, None)
             case hypervisor.AdvanceMigration() if self.refusal:
                 raise self.refusal
+            case hypervisor.AdvanceMigration(guest):
+                self.migrations.append(guest.migration)
         self.requests.append(type(request).__name__)
         return Acknowledgement()
 
@@ -126,12 +131,19 @@ class Host:
         return [attachment.mode for attachment in self.storage._attachments.values()]
 
     async def wait_for_report(self, state, status=None):
-        await wait_until(lambda: self.list_reports()[-1:] == [build_report(state, status)])
+        """Periodic reports of what is unlisted may follow it."""
+
+        def is_reported_last():
+            reports = [r for r in self.list_reports() if isinstance(r, GuestReport | GuestEvent)]
+            return reports[-1:] == [build_report(state, status)]
+
+        await wait_until(is_reported_last)
 
     async def create_guest(self):
         self.set_desired("starting")
         await self.wait_for_report("running")
         self.set_desired("running")
+        await wait_until(lambda: self.compute._revision == self.conductor.state.revision)
 
 
 def build_report(state, status=None):
@@ -139,9 +151,9 @@ def build_report(state, status=None):
 
 
 @pytest.fixture
-async def host(tmp_path, nbd_address):
+async def host(request, tmp_path, nbd_address):
     created = Host(tmp_path, nbd_address)
-    await created.start()
+    await created.start(getattr(request, "param", 1))
     yield created
     await created.compute.stop()
     await created.storage.stop()
@@ -195,7 +207,7 @@ async def test_reports_are_repeated_after_the_database_has_lost_commits(host, re
 async def test_create_delete_and_erase(host):
     await host.create_guest()
     assert (host.requests, host.list_modes()) == (["StartGuest", "ConnectPort"], ["writer"])
-    assert await query_problems(host.compute, GUESTS_QUERY) == ()
+    await assert_no_problems(host.compute, GUESTS_QUERY)
     host.set_desired("deleted")
     await host.wait_for_report("deleted")
     assert (host.guests, host.list_modes()) == ({}, [])
@@ -269,6 +281,19 @@ async def test_source_admits_unknown_peers_before_it_copies(host, monkeypatch):
     await wait_until(lambda: host.requests[2:] == ["10.128.0.2", "AdvanceMigration"])
 
 
+@pytest.mark.parametrize("host", [5], indirect=True)
+async def test_copy_ahead_is_released_when_the_state_no_longer_names_it(host, monkeypatch):
+    monkeypatch.setattr(guest_controller, "admit_unknown_peers", host.requests.append)
+    await host.create_guest()
+    guests = (host.build_guest("running", "copying"),)
+    host.conductor.update_state(guests=guests, ahead_migration_ids=("m",))
+    await wait_until(lambda: host.requests[2:] == ["CopyAhead"])
+
+    host.conductor.update_state(ahead_migration_ids=())
+
+    await wait_until(lambda: host.requests[3:] == ["10.128.0.2", "AdvanceMigration"])
+
+
 async def test_absence_deletes_nothing(host):
     await host.create_guest()
     host.conductor.update_state(guests=())
@@ -326,9 +351,11 @@ async def test_destination_restarted_after_cutover_adopts_the_guest(host):
 async def test_source_detaches_only_after_the_hypervisor_has_finished(host):
     await host.create_guest()
     host.set_desired("running", "copying")
+    await wait_until(lambda: host.migrations)
     host.guests["guest"] = build_report("departed", "switched")
     await host.wait_for_report("departed", "switched")
     host.set_desired("running", "completed")
+    await wait_until(lambda: host.list_modes() == ["standby"])
     await asyncio.sleep(0.3)
     assert host.list_modes() == ["standby"]
     del host.guests["guest"]
@@ -376,14 +403,64 @@ async def test_unlisted_copy_is_discarded_once_the_conductor_calls_it_aborted(ho
     await wait_until(lambda: host.list_reports().count(UnlistedCopy("guest", "m")) > 1)
     assert (list(host.guests), host.list_modes()) == (["guest"], ["standby"])
 
-    async def refuse_report(request):
-        if request.reply_type is Acknowledgement:
-            raise RemoteError(ABORTED_CODE, "m")
-        return await host.conductor.answer(request)
-
-    host.compute.link.call = refuse_report
+    answer_unlisted_copies(host, ABORTED_CODE)
 
     await wait_until(lambda: not host.guests and not host.list_modes())
+
+
+def answer_unlisted_copies(host, code):
+    async def answer_request(request):
+        if getattr(request, "unlisted_copy", None):
+            raise RemoteError(code, "m")
+        return await host.conductor.answer(request)
+
+    host.compute.link.call = answer_request
+
+
+async def test_source_deletes_a_guest_whose_migration_completed_without_it(host, monkeypatch):
+    monkeypatch.setattr(compute_agent, "_UNLISTED_COPY_INTERVAL_S", 0.01)
+    answer_unlisted_copies(host, COMPLETED_CODE)
+
+    await unlist_departed_guest(host)
+
+    await wait_until(lambda: not host.guests)
+
+
+@pytest.mark.parametrize(
+    ("state", "code", "expected"),
+    [
+        ("incoming", COMPLETED_CODE, ("completed", False)),
+        ("running", ABORTED_CODE, ("aborted", True)),
+    ],
+)
+async def test_guests_host_learns_the_phase_that_it_missed(
+    host, monkeypatch, state, code, expected
+):
+    monkeypatch.setattr(compute_agent, "_UNLISTED_COPY_INTERVAL_S", 0.01)
+    await host.create_guest()
+    answer_unlisted_copies(host, code)
+
+    host.guests["guest"] = build_report(state, "listening")
+
+    migration = (await wait_until(lambda: host.migrations))[0]
+    assert (migration.phase, migration.source == "host") == expected
+    assert (migration.migration_id, bool(migration.source)) == ("m", True)
+
+
+async def test_destination_confirms_an_abort_only_without_its_copy(host, monkeypatch):
+    monkeypatch.setattr(guest_controller, "SOURCE_ANSWER_TIMEOUT_S", 0.01)
+    host.guests["guest"] = build_report("incoming", "listening")
+    host.set_desired("running", "aborting", incoming=True)
+    await wait_until(lambda: any(not migration.source for migration in host.migrations))
+    await host.wait_for_report("incoming", "listening")  # As for a copy with its checkpoint.
+    assert {report.migration.status for report in host.list_reports()} == {"listening"}
+
+    del host.guests["guest"]
+
+    expected = GuestReport(
+        "guest", "departed", migration=MigrationReport("m", "aborted", 0, "cancelled")
+    )
+    await wait_until(lambda: host.list_reports()[-1] == expected)
 
 
 async def test_departure_without_a_migration_is_reported_repeatedly(host, monkeypatch):

@@ -29,7 +29,7 @@ def test_query_reports_each_change_and_the_agent_repairs_it(overlay, role):
     icmp_damage = [f"nft 'add chain ip hitless_icmp extra {BASE_CHAIN}'"]
     for damage in DAMAGE + icmp_damage * (role == "network"):
         block_until(lambda: len(node.list_generations()) == 1)
-        with suspend_repairs(node.agent):
+        with suspend_repairs(node):
             node.execute("sh", "-c", damage)
             assert node.query_problems() != (), damage
         node.call(node.agent._schedule_audit, 0)
@@ -48,7 +48,7 @@ def test_replaced_rule_that_keeps_its_comment_is_repaired(overlay, is_updated):
     comment, handle = re.search(
         r'udp dport 7 accept (comment "\w+") # handle (\d+)', listing
     ).groups()
-    with suspend_repairs(host.agent):
+    with suspend_repairs(host):
         rule = f"udp dport {DENIED_PORT} accept {comment}"
         host.execute("nft", f"replace rule {chain} handle {handle} {rule}")
         assert overlay.client.is_answered(guest.floating_address, DENIED_PORT, timeout_s=5)

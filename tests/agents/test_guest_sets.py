@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hitless_cloud.driver.probes.packets import _build_probe
+from hitless_cloud.linux.nftables import Nftables
 from hitless_cloud.linux.packets import TCP_ACK, build_tcp_segment
 from hitless_cloud.services.hypervisor.messages import GuestList
 from hitless_cloud.services.local import LocalClient
@@ -62,6 +63,26 @@ def test_flow_of_a_deleted_guest_admits_nothing_to_the_next_one(overlay, is_agen
         peer.sendto(b"reply", address)
     assert is_received(neighbour, 5)
     assert not is_received(own)
+
+
+def test_switch_attempts_no_deletion_of_the_sets_that_the_predecessor_uses(overlay, monkeypatch):
+    host, failures, commit = overlay.hosts[0], [], Nftables.commit
+
+    def record_failure(nftables, commands):
+        try:
+            commit(nftables, commands)
+        except OSError as error:
+            failures.append(error)
+            raise
+
+    first, second = host.conductor.state.ports
+    host.stop_agent()
+    host.conductor.update_state(ports=(replace(first, deleted=True), second))
+    successor = host.prepare_agent(2)
+    monkeypatch.setattr(Nftables, "commit", record_failure)
+    host.switch_agent(successor)
+    assert failures == []
+    block_until(lambda: first.address not in host.execute("nft", "list ruleset"))
 
 
 @pytest.mark.parametrize("is_removed_first", [True, False])

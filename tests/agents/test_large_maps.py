@@ -9,7 +9,7 @@ import threading
 
 import pytest
 
-from hitless_cloud.linux import libc
+from hitless_cloud.linux import libc, nftables_commits
 from hitless_cloud.linux.nftables import Nftables
 from hitless_cloud.linux.nftables_netlink import Hook, NftablesError, NftablesNetlink, parse_element
 from hitless_cloud.services.network import generation as generation_module
@@ -170,5 +170,55 @@ def test_a_dump_that_overlaps_an_own_commit_is_repeated(monkeypatch):
             with pytest.raises(NftablesError, match=r"10\.9\.0\.2"):
                 generation.verify()
 
+    monkeypatch.setattr(generation_module, "MIN_PREFETCHED_ELEMENT_COUNT", ELEMENT_COUNT)
+    run_in_thread(lambda: asyncio.run(verify_changes()))
+
+
+def create_following_generation():
+    nftables, name, generation = create_generation()
+    nftables.commits.set_subscribed(is_subscribed=True)
+    return nftables, name, generation, Nftables()
+
+
+def load_other_map(nftables):
+    """Like a successor, in transactions whose notifications exceed a socket's default buffer."""
+    other = Generation(nftables, 2, build_base)
+    other.update(build_map(f"{other.prefix}aliases", *map(" : ".join, list_pairs())))
+    other.abandon()
+
+
+def test_notifications_replace_the_dump_beside_a_successor(monkeypatch):
+    async def verify_beside_successor():
+        _, name, generation, other = create_following_generation()
+        monkeypatch.delattr(NftablesNetlink, "dump_elements")
+        for index in range(2):
+            load_other_map(other)
+            generation.replace_elements(
+                build_map(name), build_map(name, f"10.9.0.{index} : 1.0.0.1")
+            )
+            async with generation.prefetch_maps():
+                generation.verify()
+        assert len(generation.list_other_prefixes()) == 2
+
+    monkeypatch.setattr(generation_module, "MIN_PREFETCHED_ELEMENT_COUNT", ELEMENT_COUNT)
+    run_in_thread(lambda: asyncio.run(verify_beside_successor()))
+
+
+@pytest.mark.parametrize("overflows", [False, True])
+@pytest.mark.parametrize(
+    "command", ["add element {} {{ 10.9.0.2 : 10.1.0.2 }}", "delete element {} {{ 10.0.0.2 }}"]
+)
+def test_notifications_hide_no_foreign_change(monkeypatch, command, overflows):
+    async def verify_changes():
+        _, name, generation, other = create_following_generation()
+        load_other_map(other)
+        other.commit([command.format(f"{TABLE} {name}")])
+        async with generation.prefetch_maps():  # It consumes the notifications.
+            other.commit([f"add set {TABLE} other {{ type inet_service; }}"])
+            with pytest.raises(NftablesError, match=r"\.0\.2 : 10\.1\.0\.2"):
+                generation.verify()
+
+    if overflows:
+        monkeypatch.setattr(nftables_commits, "_QUEUE_BYTES", 1 << 16)
     monkeypatch.setattr(generation_module, "MIN_PREFETCHED_ELEMENT_COUNT", ELEMENT_COUNT)
     run_in_thread(lambda: asyncio.run(verify_changes()))

@@ -42,7 +42,7 @@ def test_cordoned_node_forwards_while_its_peer_is_dead(overlay):
     wait_for_uplinks(overlay, first)
     overlay.route_through(11)
     assert all(source.is_answered(address, timeout_s=5) for source, address in list_paths(overlay))
-    assert first.query_problems() == ()
+    first.assert_no_problems()
 
     block_until(lambda: not has_health_addresses(second))
     first.conductor.update_state()
@@ -75,7 +75,7 @@ def test_removed_node_that_hears_no_conductor_stays_withdrawn(overlay, monkeypat
     """No route has changed, so only the removal tells its peer that the node is outdated."""
     monkeypatch.setattr(peers, "MAX_ROUTE_LAG_S", 0.5)
     first, removed = overlay.gateways
-    time.sleep(2 * peers.ANNOUNCEMENT_INTERVAL_S)
+    block_until(lambda: removed.tunnel_address in first.agent._peers._known_peers)
     first.agent.gateways = first.agent.gateways[:1]
     block_until(lambda: not has_health_addresses(removed), 10)
     first.conductor.update_state(gateways=first.agent.gateways)
@@ -112,12 +112,13 @@ def test_agent_that_restarts_without_a_conductor_forwards_and_learns_routes(over
 
     conductor.state = replace(first.conductor.state)
     block_until(lambda: ReportRoutes(5) in conductor.reports)
-    assert first.query_problems() == ()
+    first.assert_no_problems()
 
 
 def test_removed_node_stays_withdrawn_while_its_only_peer_is_cordoned(overlay, monkeypatch):
     monkeypatch.setattr(peers, "MAX_ROUTE_LAG_S", 0.5)
     first, removed = overlay.gateways
+    block_until(lambda: first.call(first.agent._peers.has_healthy_peer))
     first.conductor.update_state(gateways=first.agent.gateways[:1])
     block_until(lambda: not has_health_addresses(removed), 10)
     first.conductor.update_state(draining=True)

@@ -83,7 +83,8 @@ def test_change_on_a_host_with_40000_rules_loads_only_that_guests_rules(overlay,
             ticks.append(await asyncio.sleep(0.01) or time.thread_time())
 
     ticker = asyncio.run_coroutine_threadsafe(record_ticks(), host.loop)
-    with assert_no_loss((overlay.client, guest.floating_address)):
+    # The echo server shares its interpreter with the busy agents.
+    with assert_no_loss((overlay.client, guest.floating_address), timeout_s=30):
         host.conductor.update_state(ports=(guest.build_port(), *others))
         block_until(lambda: host.agent.applied_revision == host.conductor.state.revision, 60)
         host.switch_agent(host.prepare_agent(int(host.agent.context.release)))

@@ -119,7 +119,7 @@ def test_the_store_holds_only_the_serving_agents_netfilter_sockets(overlay):
     for release in (2, 1):
         host.switch_agent(host.prepare_agent(release))
         own_inodes = list_inodes(host.agent.nftables.socket_descriptors)
-        assert len(own_inodes) == 2
+        assert len(own_inodes) == 3
         # The kernel's own socket has no descriptor.
         block_until(lambda own=own_inodes: len(set(list_open_inodes()) - set(own)) == 1)
         block_until(lambda own=own_inodes: host.call(list_stored_inodes) == own)
@@ -279,7 +279,7 @@ def test_route_changes_drop_no_concurrent_packet(overlay):
     gateway, host, sender_count, packet_count = overlay.gateways[0], overlay.hosts[0], 4, 50_000
     address = overlay.guests[0].floating_address
     overlay.route_through(11)
-    assert overlay.client.is_answered(address)
+    assert overlay.client.is_answered(address, timeout_s=5)
     host.execute(
         "nft",
         "add table inet test;"

@@ -21,7 +21,7 @@ def test_successors_keep_the_guests_that_their_view_omits(overlay, revision_step
             node.conductor.state = replace(state, **changes)
             for release in 2, 3:
                 node.switch_agent(node.prepare_agent(release))
-                assert node.query_problems() == ()
+                node.assert_no_problems()
                 block_until(lambda node=node: len(node.list_generations()) == 1)
     assert not overlay.client.is_answered(overlay.guests[1].floating_address, DENIED_PORT)
 
@@ -52,7 +52,7 @@ def test_foreign_route_does_not_block_a_successor(overlay):
         node.stop_agent()
         node.configure(f"route add 10.128.9.9 dev {interface} table 100")
         node.switch_agent(node.prepare_agent(2))
-        assert node.query_problems() == ()
+        node.assert_no_problems()
         assert "10.128.9.9" not in node.execute("ip", "route", "list", "table", "100")
 
 

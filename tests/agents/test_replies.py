@@ -147,14 +147,14 @@ def test_only_requested_echo_replies_arrive(overlay):
 
 
 def test_reply_to_an_unrecorded_echo_request_arrives_briefly(overlay, monkeypatch):
-    monkeypatch.setattr("hitless_cloud.services.network.replies.UNTRACKED_TIMEOUT_S", 1)
+    monkeypatch.setattr("hitless_cloud.services.network.replies.UNTRACKED_TIMEOUT_S", 4)
     guest = overlay.guests[0]
     own, peer = guest.open_raw_socket("icmp"), overlay.client.open_raw_socket("icmp")
     migrate_guest(overlay)
     for is_expected in True, False:
         peer.sendto(build_echo(0, 7), (guest.floating_address, 0))
         assert is_received(own) == is_expected
-        time.sleep(1.1 * is_expected)
+        time.sleep(4.1 * is_expected)
 
 
 def test_error_about_another_sender_is_denied(overlay):

@@ -148,7 +148,7 @@ def test_only_an_agent_without_a_predecessor_starts_before_its_rules_are_loaded(
 
     allowed_at[0] = math.inf
     host.switch_agent(host.prepare_agent(2))
-    assert overlay.client.is_answered(guest.floating_address)
+    assert overlay.client.is_answered(guest.floating_address, timeout_s=5)
     allowed_at[0] = 0
 
     overlay.wait_until_applied()
@@ -220,7 +220,7 @@ def test_many_rules_are_read_in_a_thread_after_a_foreign_commit(overlay, monkeyp
     host, read_rules, threads = overlay.hosts[1], NftablesNetlink.read_rules, set()
     host.conductor.update_state(ports=tuple(build_large_ports(1, 1)))
     overlay.wait_until_applied()
-    assert host.query_problems() == ()
+    host.assert_no_problems()
     chains = host.agent._generation._loaded.chains
     name = max(chains, key=lambda key: len(chains[key].rules))
 
@@ -231,7 +231,7 @@ def test_many_rules_are_read_in_a_thread_after_a_foreign_commit(overlay, monkeyp
 
     monkeypatch.setattr(NftablesNetlink, "read_rules", record_thread)
     host.execute("nft", "add table ip other")
-    assert host.query_problems() == ()
+    host.assert_no_problems()
     assert threads and host.call(threading.current_thread) not in threads
 
     damaged = host.agent._generation

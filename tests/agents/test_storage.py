@@ -22,7 +22,13 @@ from hitless_cloud.services.storage.messages import (
     EraseVolume,
     ListAttachments,
 )
-from tests.agents.support import NodeFiles, import_release, query_problems, start_storage_agent
+from tests.agents.support import (
+    NodeFiles,
+    assert_no_problems,
+    import_release,
+    query_problems,
+    start_storage_agent,
+)
 from tests.support.waiting import wait_until
 
 
@@ -125,7 +131,7 @@ async def test_previous_release_starts_on_the_state_of_an_activated_one(files, n
         await call_agent(agent, build_request(build_attachment(nbd_address, name)))
         expected.append(name)
         assert list_state_files(files) == [f"attachments.v{v}" for v in range(old, release + 1)]
-        assert await query_problems(agent, ATTACHMENTS_QUERY) == ()
+        await assert_no_problems(agent, ATTACHMENTS_QUERY)
         await agent.stop()
 
     agent = await start_storage_agent(files, new, cap=new, contracted=new)
@@ -144,7 +150,7 @@ async def test_state_that_is_lost_under_a_running_agent_is_saved_again(files, nb
     assert "volume a" in problem
     directory.unlink()
     await wait_until(lambda: list_state_files(files) == ["attachments.v1"])
-    assert await query_problems(agent, ATTACHMENTS_QUERY) == ()
+    await assert_no_problems(agent, ATTACHMENTS_QUERY)
     await agent.stop()
 
 

@@ -43,6 +43,14 @@ SCENARIO = {
 }
 
 
+async def stall_process(pid):
+    while True:
+        os.kill(pid, signal.SIGSTOP)
+        await asyncio.sleep(0.45)
+        os.kill(pid, signal.SIGCONT)
+        await asyncio.sleep(0.001)
+
+
 class Defects:
     def __init__(self, description, database):
         self.description = description
@@ -63,15 +71,16 @@ class Defects:
         async with asyncio.timeout(60):
             while "role:control" not in (await operator.get_status()).soaks:
                 await asyncio.sleep(0.02)
-            while "role:control" in (await operator.get_status()).soaks:
-                await asyncio.sleep(0.02)
-            os.kill(pid, signal.SIGSTOP)
-            await operator.change_policy(PolicyChange(soak_s=300))
-            while "wave:1" not in (await operator.get_status()).soaks:
-                await asyncio.sleep(0.45)
-                os.kill(pid, signal.SIGCONT)
-                await asyncio.sleep(0.001)
-                os.kill(pid, signal.SIGSTOP)
+            # The handoff follows that soak at once, so the guest must be stopped by then.
+            stalls = asyncio.create_task(stall_process(pid))
+            try:
+                while "role:control" in (await operator.get_status()).soaks:
+                    await asyncio.sleep(0.02)
+                await operator.change_policy(PolicyChange(soak_s=300))
+                while "wave:1" not in (await operator.get_status()).soaks:
+                    await asyncio.sleep(0.45)
+            finally:
+                stalls.cancel()
         os.kill(pid, signal.SIGCONT)
 
     async def raise_cap_early(self):

@@ -443,6 +443,21 @@ def test_killed_process_is_not_taken_for_a_switch_to_its_idle_successor():
     assert get_promises(history) == set()
 
 
+@pytest.mark.parametrize(
+    ("component", "start_time", "is_restart"),
+    [("node_agent", 18, False), ("node_agent", 15.95, True), ("compute_agent", 18, True)],
+)
+def test_later_successor_is_no_restart_after_a_switch_with_a_killed_node_agent(
+    component, start_time, is_restart
+):
+    """host-0 switches from 15 s to 16 s. A rollback would start such a successor of release 1."""
+    history = create_history()
+    history.faults.append(Fault("kill", "sigkill", ["host-0"], component, 15.89, 15.89))
+    history.processes.append(Process("host-0", "compute_agent", 3, start_time, 1, exited=32))
+
+    assert ("V3" in get_promises(history)) == is_restart
+
+
 @pytest.mark.parametrize("offset_s", [-3600, 3600])
 def test_skewed_clock_of_the_leader_is_corrected(offset_s):
     history = create_history()
@@ -509,3 +524,16 @@ def test_probe_guest_may_remain_only_in_a_pause_that_needs_a_resume(
     violations = build_report(history).violations
 
     assert sum(item.promise == "A2" for item in violations) == expected_count
+
+
+@pytest.mark.parametrize(("status", "is_excused"), [(202, True), (409, False)])
+def test_only_a_confirmed_delete_excuses_a_process_that_starts_after_the_source_ended(
+    status, is_excused
+):
+    history = create_history()
+    next(item for item in history.processes if item.guest_id == "a").exited = 15
+    history.processes.append(Process("host-1", "guest", 13, 15.1, guest_id="a", exited=15.2))
+    add_attempts(history, "delete", Attempt(14.9, 14.95, status))
+
+    details = [item.detail for item in build_report(history).violations if item.promise == "G1"]
+    assert any("without a migration" in detail for detail in details) != is_excused

@@ -24,6 +24,7 @@ from tests.checker.histories import (
     pause_guest,
 )
 from tests.support.lab import describe_scenario
+from tests.support.waiting import wait_until
 
 PROBES, CONTROL, NETWORK, HOST, OTHER_HOST = range(1, 6)
 PAUSE = (15.3, 15.55)
@@ -112,16 +113,24 @@ async def test_control_records_its_own_stall_on_every_cpu(tmp_path):
     description = describe_scenario(convert_scenario(SCENARIO), tmp_path)
     cpus = sorted(os.sched_getaffinity(0))[:2]
     worker = await Worker.start([], cpus, ControlProber, description)
-    try:
-        for number, duration_s in ((signal.SIGSTOP, 0.25), (signal.SIGCONT, 0.2)):
-            os.kill(worker.pid, number)
-            await asyncio.sleep(duration_s)
+
+    async def has_stall_on_every_cpu():
         await worker.call(ControlProber.save_records)
+        return cpus == [
+            record.cpu
+            for record in load_history(tmp_path).control_records
+            if any(end - start > 0.2 for start, end in record.stalls)
+        ]
+
+    try:
+        os.kill(worker.pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, worker.pid, os.WSTOPPED)  # Until every thread has stopped.
+        await asyncio.sleep(0.25)
+        os.kill(worker.pid, signal.SIGCONT)
+        await wait_until(has_stall_on_every_cpu)
     finally:
         await worker.close()
-    records = load_history(tmp_path).control_records
-    assert [record.cpu for record in records] == cpus
-    assert all(max(end - start for start, end in item.stalls) > 0.2 for item in records)
+    assert [record.cpu for record in load_history(tmp_path).control_records] == cpus
 
 
 @pytest.mark.parametrize(

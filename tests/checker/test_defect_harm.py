@@ -89,3 +89,20 @@ def test_harm_is_reported_only_after_the_restore(component, promise, add_harm, t
 
     details = [item.detail for item in build_report(history).violations if item.promise == promise]
     assert any(text in detail for detail in details) == (LATE_AT in times), details
+
+
+@pytest.mark.parametrize(
+    ("fields", "seed", "is_reported"),
+    [
+        ({"delay_s": 20}, 1, True),
+        ({"delay_s": 21}, 1, False),
+        ({"host_ratio": 0.5}, 1, True),  # It affects host-0, the canary.
+        ({"host_ratio": 0.5}, 3, False),
+    ],
+)
+def test_defect_that_a_canary_can_show_must_cause_a_pause(fields, seed, is_reported):
+    history = create_history()
+    upgrade = {"soak_s": 20, "defect": {"component": "hypervisor", "source": "pass", **fields}}
+    history.run.scenario = convert_scenario(SCENARIO | {"seed": seed, "upgrade": upgrade})
+    details = [item.detail for item in build_report(history).violations]
+    assert any("caused no pause" in detail for detail in details) == is_reported

@@ -21,6 +21,7 @@ from tests.checker.histories import (
     add_maintenance,
     add_records,
     create_history,
+    create_plan,
     get_process,
 )
 
@@ -76,6 +77,34 @@ def test_only_the_restore_of_a_harmed_node_starts_in_a_pause(
         )
     add_maintenance(history, "host-0", 16.5, 19)
     replace_agent(history, (17, release))
+
+    assert has_violation(history, "at 16.50 s: host-0 entered maintenance during") == reported
+
+
+@pytest.mark.parametrize(
+    ("defect_component", "releases", "reported"),
+    [
+        ("compute_agent", (2, 1), False),
+        ("compute_agent", (2,), True),
+        ("compute_agent", (1, 1), True),
+        ("compute_agent", (2, 1, 2), True),
+        ("hypervisor", (2, 1), True),
+        (None, (2, 1), True),
+    ],
+)
+def test_only_the_defective_service_may_restart_in_a_restore(defect_component, releases, reported):
+    history = create_history()
+    if defect_component:
+        defect = {"component": defect_component, "source": "pass", "harms": ["O1"]}
+        history.run.scenario = convert_scenario(SCENARIO | {"upgrade": {"defect": defect}})
+    add_records(
+        history,
+        (16.2, records.HarmFound("wave:1", (), (), ("host-0",), ())),
+        (16.3, records.Paused((Blocker("step_failed", "host-0", ""),), True)),
+        (19.9, records.Resumed(1e9)),
+    )
+    add_maintenance(history, "host-0", 16.5, 19)
+    replace_agent(history, *zip((17, 17.5, 18), releases, strict=False))
 
     assert has_violation(history, "at 16.50 s: host-0 entered maintenance during") == reported
 
@@ -262,3 +291,16 @@ def test_run_without_a_final_database_sample_is_invalid():
     history.schema_samples[-1].last_seen = 41
 
     assert "after the load stopped" in str(build_report(history).invalid_reasons)
+
+
+@pytest.mark.parametrize(("intent_times", "reported"), [((26.8, 27.4), False), ((26.8,), True)])
+def test_reboot_belongs_to_the_operation_that_requested_it(intent_times, reported):
+    """The rollback starts between the first reboot's intent and its power event at 27 s."""
+    history = create_history()
+    plan = create_plan("rollback", "2", "1")
+    add_records(history, (26.9, records.OperationStarted(plan, 0)))
+    for time in intent_times:
+        add_records(history, (time, records.ActionStarted("host-1", "reboot", f"{time}", "2")))
+    history.power_events.append(PowerEvent("host-1", "reboot", 27.5))
+
+    assert has_violation(history, "rebooted twice") == reported

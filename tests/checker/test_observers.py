@@ -1,6 +1,7 @@
 """The parts of the observers that interpret what they collect."""
 
 import os
+import select
 import socket
 import ssl
 import subprocess
@@ -23,19 +24,24 @@ from hitless_lab.probes.sockets import create_socket, receive_data
 from hitless_lab.probes.tls import Stream, load_secrets
 from hitless_lab.probes.watcher import read_allocated_mib
 from tests.checker.histories import create_plan
+from tests.support.waiting import block_until
 
 
 def test_arrival_time_does_not_include_the_readers_delay():
-    with create_socket(socket.SOCK_DGRAM) as receiver:
-        receiver.bind(("127.0.0.1", 0))
-        time.sleep(0.1)  # The kernel enables timestamps asynchronously.
+    def measure_read_delay_s():
         receiver.sendto(b"ping", receiver.getsockname())
+        assert select.select([receiver], [], [], 30)[0]
         time.sleep(0.05)
         read_at = time.time()
         data, received = receive_data(receiver, 16)
+        assert data == b"ping"
+        return read_at - received
 
-    assert data == b"ping"
-    assert read_at - 10 < received < read_at
+    with create_socket(socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        # The kernel enables timestamps asynchronously, once every CPU has taken an interrupt.
+        block_until(lambda: measure_read_delay_s() > 0)
+        assert 0 < measure_read_delay_s() < 10
 
 
 def test_ram_counts_pages_that_are_allocated_and_not_mapped():
@@ -196,3 +202,22 @@ def test_reverted_host_has_fast_probes_until_its_unannounced_update():
 
     selector.apply_event(records.MaintenanceEnded("host-1", "completed"))
     assert selector.compute_settings(1) == {}
+
+
+@pytest.mark.parametrize(("duration_s", "host_count"), [(0.04, 3), (0.07, 2), (0.2, 1)])
+def test_peer_probes_begin_earlier_after_a_short_maintenance(duration_s, host_count):
+    selector = ProbeSelector(0.01, seed=1, setup_s=0.1)
+    selector.update_guests({f"guest-{index}": [f"host-{index}"] for index in range(4)})
+    plan = replace(create_plan(), steps=(PlanStep("role", "host"),))
+    for event in (
+        records.OperationStarted(plan, 0),
+        records.StepStarted("role:host"),
+        records.Entry(1, 0, 1, records.MaintenanceStarted("host-0", "host", "switch", b"")),
+        records.Entry(2, duration_s, 1, records.MaintenanceEnded("host-0", "completed")),
+        records.UpcomingNodes("host", ("host-1", "host-2", "host-3")),
+    ):
+        selector.apply_event(event)
+
+    settings = selector.compute_settings(0)
+    probed = [index for index in (1, 2, 3) if settings[f"guest-{index}"].from_peer]
+    assert probed == [1, 2, 3][:host_count]

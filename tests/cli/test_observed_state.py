@@ -22,6 +22,7 @@ from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.server.api import fleet_routes, routing, upgrade_routes
 from hitless.server.config import ClientConfig, User
+from hitless.server.users import UserStore
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.test_release_history import run_rollback, run_upgrade
@@ -35,7 +36,7 @@ ATTACH = {"yes": True, "detach": True, "wait_on_pause": False}
 class Transport(httpx.ASGITransport):
     """`lose_reply(path, function)` drops one reply, and runs `function` before the retry."""
 
-    def __init__(self, cloud):
+    def __init__(self, cloud, role="operator"):
         orchestrator = cloud.orchestrator
         identity = AsyncMock(side_effect=lambda value: value)
         term = SimpleNamespace(
@@ -46,8 +47,12 @@ class Transport(httpx.ASGITransport):
             forecaster=SimpleNamespace(add_to_status=identity, add_to_plan=identity),
             run_command=lambda command: command,
         )
-        config = SimpleNamespace(name="a", url="", users=(User(ACTOR, "operator", TOKEN_SHA256),))
-        leadership = SimpleNamespace(config=config, get_term=lambda: term, bundles=Mock())
+        leadership = SimpleNamespace(
+            config=SimpleNamespace(name="a", url=""),
+            users=UserStore((User(ACTOR, role, TOKEN_SHA256),)),
+            get_term=lambda: term,
+            bundles=Mock(),
+        )
         limiter = RateLimiter(1e6)
         endpoints = (*upgrade_routes.ENDPOINTS, *fleet_routes.ENDPOINTS)
         routes = [routing.create_route(e, leadership, limiter) for e in endpoints]
@@ -259,13 +264,11 @@ async def test_delayed_host_command_does_not_revert_a_later_one(command, opposit
                 await client.run_host_action(name, opposite)
             expected.append(await get_host_status())
 
-        expected, options = (
-            [],
-            {"names": (name,), "undo": False} if command == "defer" else {"name": name},
-        )
+        expected, options = [], {"names": (name,), "selector": None}
+        options |= {"undo": False} if command == "defer" else {}
         transport.lose_reply(f"/v1/hosts/{name}/{command}", run_opposite)
         with pytest.raises(ApiError, match="since this command began"):
-            await run_cli(transport, getattr(host, f"{command}_host"), **options)
+            await run_cli(transport, getattr(host, f"{command}_hosts"), **options)
         assert [await get_host_status()] == expected
 
 

@@ -15,6 +15,7 @@ from tests.compat.test_registry import CODEC, build_registration
 from tests.support.waiting import wait_until
 
 REPLY = msgspec.msgpack.encode(HeartbeatReply(VersionState(1, 1, 1, 1), "registered"))
+pytestmark = pytest.mark.usefixtures("stall_free_clock")
 
 
 def is_recovery_probe(frame):

@@ -4,6 +4,11 @@ import uvloop
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.driver import BuiltinDriver
 from tests.support.control_plane import ControlPlane
+from tests.support.database_timeouts import (  # noqa: F401
+    default_database_timeouts,
+    long_database_timeouts,
+    long_lock_timeout,
+)
 
 
 @pytest.fixture

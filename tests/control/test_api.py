@@ -50,6 +50,7 @@ async def test_pages_cover_every_server_once(cloud):
     assert second["next"] is None
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_concurrent_retries_have_one_effect(cloud):
     async def send_repeatedly(method, path, key, body=None):
         headers = {"Idempotency-Key": key}
@@ -108,6 +109,7 @@ async def test_tenant_cannot_reach_resources_of_another(cloud):
         assert get_error(response) == (401, "unauthenticated")
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_volume_has_one_server_and_group_outlives_members(cloud):
     volume = (await cloud.client.post("/v1/volumes", json={"size_gb": 5})).json()
     group = (await cloud.client.post("/v1/groups", json={"scope": "rack"})).json()
@@ -260,6 +262,7 @@ async def test_cordoned_control_node_is_drained_once_requests_stop(cloud, monkey
 
 
 @pytest.mark.parametrize("outage", ["planned", "unplanned", "planned_and_too_long"])
+@pytest.mark.usefixtures("default_database_timeouts")
 async def test_requests_wait_only_for_a_planned_switchover(
     cloud, postgres_server, monkeypatch, outage
 ):
@@ -269,6 +272,9 @@ async def test_requests_wait_only_for_a_planned_switchover(
     if outage != "unplanned":
         await cloud.add_node("control-9", "control")
         await cloud.run_operation(cordon_node, "control-9", "upgrade")
+        await wait_until(lambda: cloud.api._drain._switchover_expected_until)
+    if outage == "planned":
+        cloud.client.timeout = 60  # The server replays the WAL of every earlier test.
     await asyncio.sleep(2 * draining.POLL_INTERVAL_S)
     assert (await cloud.client.get("/health")).status_code == 200
 

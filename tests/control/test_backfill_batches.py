@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 import types
 
+from hitless_cloud.compat import schema
 from hitless_cloud.compat.schema import BATCH_SEPARATOR
+from hitless_cloud.driver import schema_runner
 from hitless_cloud.driver.schema_runner import SchemaRunner
+from tests.orchestrator.harness import on_virtual_loop
 
 ROUND_TRIP_S = 0.02  # Longer than a whole batch may take.
 
@@ -25,7 +28,12 @@ class DistantConnection:
             self.next_key = arguments[1]
 
 
-async def test_round_trips_do_not_shrink_the_batches():
+@on_virtual_loop
+async def test_round_trips_do_not_shrink_the_batches(monkeypatch):
+    clock = types.SimpleNamespace(monotonic=asyncio.get_running_loop().time)
+    for module in (schema, schema_runner):
+        monkeypatch.setattr(module, "time", clock)
+
     async def measure_api_latency():
         return 0.0
 

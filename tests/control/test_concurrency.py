@@ -84,6 +84,7 @@ class Actors:
 
 
 @pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_ledger_stays_consistent_and_nothing_deadlocks(cloud, seed):
     hosts = {f"host-{index}": await cloud.add_node(f"host-{index}") for index in range(3)}
     network = await cloud.add_node("network-0", "network")

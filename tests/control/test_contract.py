@@ -207,9 +207,8 @@ async def test_unconverted_row_stops_the_commit(cloud, driver, session, assignme
 
 
 async def test_lock_timeout_names_the_holder_of_a_table_that_the_file_does_not_name(
-    driver, session, monkeypatch
+    driver, session
 ):
-    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 3)
     await session.execute(
         "CREATE FUNCTION change_table() RETURNS void LANGUAGE sql AS 'ALTER TABLE groups ADD a int'"
     )
@@ -233,7 +232,7 @@ async def test_settings_of_a_schema_file_end_with_its_step(driver):
 async def test_lock_timeout_names_the_holder_and_leaves_rollback_possible(
     cloud, driver, session, monkeypatch
 ):
-    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 1)
+    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 5)
     await activate_release(cloud, driver)
 
     async with session.transaction():
@@ -250,7 +249,7 @@ async def test_lock_timeout_names_the_holder_and_leaves_rollback_possible(
 
 
 async def test_backfill_names_the_holder_of_a_row(driver, session, monkeypatch):
-    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 2)
+    monkeypatch.setattr(schema_runner, "LOCK_RETRY_DURATION_S", 5)
     await driver.advance_schema_step(BUNDLE, EXPAND)
 
     async with session.transaction():
@@ -263,7 +262,10 @@ async def test_backfill_names_the_holder_of_a_row(driver, session, monkeypatch):
 
 @contextlib.asynccontextmanager
 async def run_slow_autovacuum(postgres_server, session):
-    """The worker sleeps for 100 ms or more after each of over 1,000 pages."""
+    """The worker sleeps for 100 ms or more after each of over 1,000 pages.
+
+    It yields after `deadlock_timeout`, which leaves a test 3 s for its writes.
+    """
     await session.execute(
         """ALTER TABLE servers SET (autovacuum_vacuum_cost_delay = 100, fillfactor = 10,
             autovacuum_vacuum_cost_limit = 1);
@@ -272,12 +274,16 @@ async def run_slow_autovacuum(postgres_server, session):
         SELECT pg_stat_force_next_flush()"""
     )
     sql = "SELECT pid FROM pg_stat_progress_vacuum WHERE relid = 'servers'::regclass"
-    await asyncio.to_thread(postgres_server.change_settings, autovacuum_naptime=1)
+    await asyncio.to_thread(
+        postgres_server.change_settings, autovacuum_naptime=1, deadlock_timeout="3s"
+    )
     try:
         await wait_until(lambda: session.fetchval(sql), timeout_s=120)
         yield
     finally:
-        await asyncio.to_thread(postgres_server.change_settings, autovacuum_naptime=60)
+        await asyncio.to_thread(
+            postgres_server.change_settings, autovacuum_naptime=60, deadlock_timeout="1s"
+        )
 
 
 async def test_autovacuum_yields_to_a_step_without_stalling_writes(
@@ -311,10 +317,10 @@ async def test_autovacuum_yields_to_the_commit(cloud, driver, session, postgres_
 async def test_failed_expand_rolls_back_and_a_corrected_release_commits(
     cloud, driver, sql, monkeypatch
 ):
-    monkeypatch.setattr(schema_runner.schema, "STATEMENT_TIMEOUT_S", 0.5)
     step = msgspec.structs.replace(EXPAND, name="expand_broken")
     broken = create_bundle(2, files={step.file: sql.encode()}, schema_steps=[step, MIGRATE])
-    with pytest.raises(BlockedError) as error:
+    with monkeypatch.context() as patch, pytest.raises(BlockedError) as error:
+        patch.setattr(schema_runner.schema, "STATEMENT_TIMEOUT_S", 0.5)
         await driver.advance_schema_step(broken, step)
     assert [item.reason for item in error.value.blockers] == ["step_failed"]
 

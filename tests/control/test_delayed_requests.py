@@ -122,20 +122,20 @@ async def test_abandoned_uncordon_does_not_commit(cloud, create_driver, monkeypa
     await cloud.add_node("host-0")
     driver = await create_driver(1)
     await driver.cordon("host-0", "operator")
-    set_cordons = cordons.set_cordons
 
-    async def execute_without_reply(connection, *arguments, **keywords):
-        await set_cordons(connection, *arguments, **keywords)
+    def lose_reply(connection, *arguments, **keywords):
+        """The server has executed the change, and has received no COMMIT."""
         connection.terminate()
         raise ConnectionResetError
 
-    monkeypatch.setattr(cordons, "set_cordons", execute_without_reply)
+    monkeypatch.setattr(cordons, "notify_at_commit", lose_reply)
     with pytest.raises(ConnectionError):
         await driver.uncordon("host-0", "operator")
 
     assert (await driver.get_host("host-0")).cordons == ("operator",)
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_update_returns_the_rules_that_committed_before_it(cloud):
     server_id = (await cloud.create_server())["id"]
     async with cloud.database.transaction() as connection:

@@ -27,6 +27,7 @@ async def test_cordon_returns_the_current_host(cloud, create_driver):
     assert await driver.cordon("unknown", "upgrade") is None
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_cordon_returns_the_changes_that_it_waited_for(cloud, create_driver):
     driver = await create_driver(1)
     async with cloud.database.transaction() as connection:

@@ -2,6 +2,19 @@
 
 from hitless_cloud.services.messages import ReportRoutes, WatchRoutes
 from tests.support.control_plane import cordon_node, get_guests
+from tests.support.waiting import wait_until
+
+
+async def wait_for_heartbeat_flush(cloud, link):
+    """The second flush of `link`'s heartbeats began after this call."""
+    sql = "SELECT received_at FROM heartbeats WHERE incarnation = $1"
+    times = set()
+
+    async def has_flushed_twice():
+        times.add(await cloud.database.fetch_value(sql, link.registration.incarnation))
+        return len(times) > 2
+
+    await wait_until(has_flushed_twice)
 
 
 async def test_only_the_first_guest_waits_for_a_silent_network_node(cloud):
@@ -20,6 +33,8 @@ async def test_only_the_first_guest_waits_for_a_silent_network_node(cloud):
     assert not await is_started_at_once()  # The second node lags, but sends heartbeats.
 
     await second.close()
+    # A later flush of its last heartbeat would make it reachable again.
+    await wait_for_heartbeat_flush(cloud, host)
     await cloud.database.execute(
         "UPDATE heartbeats SET received_at = now() - interval '9 s' WHERE incarnation = $1",
         second.registration.incarnation,

@@ -77,6 +77,10 @@ async def host(cloud, tmp_path_factory):
     for component in ("compute_agent", *NEIGHBOURS):
         await created.start_member(component)
     await wait_until(lambda: has_session_members(cloud, 4))
+    # The flush of the first heartbeats precedes the session's next renewal.
+    number = await cloud.database.fetch_value("SELECT max(sequence_number) FROM heartbeat_sessions")
+    sql = "SELECT FROM heartbeat_sessions WHERE sequence_number > $1"
+    await wait_until(lambda: cloud.database.fetch(sql, number))
     await cloud.database.execute("DELETE FROM heartbeats WHERE incarnation LIKE 'host:%'")
     yield created
     await created.close()
@@ -117,7 +121,6 @@ async def set_cap(cloud, version):
 async def test_members_share_a_connection_and_their_heartbeats_write_no_row(cloud, host):
     sql = """SELECT xmin::text FROM session_members
         UNION ALL SELECT xmin::text FROM heartbeats WHERE incarnation LIKE 'host:%' ORDER BY 1"""
-    await asyncio.sleep(0.6)  # Until the flush of the first heartbeats.
     before = await cloud.database.fetch(sql)
 
     assert await collect_unreachable(cloud, 3) == set()
@@ -205,8 +208,10 @@ async def test_removed_member_is_fenced_and_refused_beside_its_neighbours(cloud,
     refused.cancel()
 
 
-async def test_restart_of_the_relay_opens_no_other_connection(cloud, host):
+async def test_restart_of_the_relay_opens_no_other_connection(cloud, host, monkeypatch):
+    monkeypatch.setattr(relay, "CONNECT_TIMEOUT_S", 60)
     await host.links["compute_agent"].close()
+    await wait_until(lambda: count_connections(cloud) == 0)
     await asyncio.sleep(0.2)
     assert count_connections(cloud) == 0
     await host.start_member("compute_agent")

@@ -212,6 +212,7 @@ async def test_routes_are_complete_across_pages(create_cloud, monkeypatch, guest
     assert {route.tunnel_address for route in state.routes} == {"10.2.0.1"}
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_concurrent_requests_for_one_server_each_get_their_own_result(cloud):
     other_client = await cloud.add_tenant("bob")
     paths = [f"/v1/servers/{(await cloud.create_server())['id']}" for _ in range(2)]

@@ -123,6 +123,7 @@ class Contenders:
 
 
 @pytest.mark.parametrize(("is_expanded", "seed"), [(False, 1), (True, 2)])
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_concurrent_claims_keep_every_rule(
     cloud, create_driver, monkeypatch, is_expanded, seed
 ):
@@ -176,6 +177,7 @@ async def test_claims_on_other_hosts_do_not_wait(cloud, moves):
         assert await cloud.run_operation(reserve_moves, moves[1])
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_released_process_waits_for_a_claim(cloud, moves):
     async with cloud.database.transaction() as connection:
         assert await reserve_moves(connection, moves[0])
@@ -184,6 +186,7 @@ async def test_released_process_waits_for_a_claim(cloud, moves):
     await cordon
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_claim_waits_for_a_released_process(cloud, moves):
     async with cloud.database.transaction() as connection:
         await connection.execute(RELEASED_CORDON_SQL, "a", True)
@@ -192,6 +195,7 @@ async def test_claim_waits_for_a_released_process(cloud, moves):
     assert not await claim
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_placement_waits_for_a_claim_on_its_host(cloud, moves):
     await cloud.create_server(60)
     [pending] = await cloud.run_operation(scheduling.list_pending_guests, 0, "")

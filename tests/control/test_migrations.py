@@ -1,12 +1,19 @@
+import asyncio
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hitless.orchestrator.driver import Move
+from hitless.rpc.peer import RemoteError
+from hitless_cloud.services.conductor import revisions
 from hitless_cloud.services.messages import (
+    GuestReport,
     MigrationReport,
+    ReportGuests,
     ReportPorts,
     ReportRoutes,
+    WatchHost,
     WatchPorts,
     WatchRoutes,
 )
@@ -20,11 +27,13 @@ from tests.support.waiting import wait_until
 class Fleet:
     """One guest of 60 MiB on `source`, reserved on `destination` as the migration "move"."""
 
-    async def start(self, cloud):
+    async def start(self, cloud, release=1):
         self.cloud = cloud
-        self.source = await cloud.add_node("source")
-        self.destination = await cloud.add_node("destination", migration_address="10.4.0.2:1")
-        self.network = await cloud.add_node("network", "network")
+        self.source = await cloud.add_node("source", release=release)
+        self.destination = await cloud.add_node(
+            "destination", release=release, migration_address="10.4.0.2:1"
+        )
+        self.network = await cloud.add_node("network", "network", release)
         self.guest_id = await cloud.run_server(self.source, memory_mib=60)
         await self.confirm_routes()
         self.move = Move("move", self.guest_id, "source", "destination")
@@ -74,6 +83,65 @@ async def fleet(cloud):
     fleet = Fleet()
     await fleet.start(cloud)
     return fleet
+
+
+async def test_reports_of_an_unregistered_member_change_nothing(cloud, fleet):
+    await fleet.begin_copy()
+    await cloud.database.execute("UPDATE route_clock SET revision = revision + 1")
+    revision = (await fleet.network.call(WatchRoutes(-1))).revision
+    stored_sql = """
+    SELECT phase, spare_applied_rules_revision, (SELECT max(applied_route_revision) FROM node_state)
+    FROM migrations, guests"""
+    expected = await cloud.database.fetch(stored_sql)
+    switched = GuestReport(fleet.guest_id, "running", migration=MigrationReport("move", "switched"))
+    for link, report in (
+        (fleet.destination, ReportGuests((switched,))),
+        (fleet.destination, ReportPorts({fleet.guest_id: 1})),
+        (fleet.network, ReportRoutes(revision)),
+    ):
+        await link._tasks.cancel()  # Its heartbeats would register it again.
+        incarnation = link.registration.incarnation
+        await cloud.database.execute("DELETE FROM members WHERE incarnation = $1", incarnation)
+        with pytest.raises(RemoteError, match="is not registered"):
+            await link.call_peer(await link._route.get_peer(), report)
+
+    assert await cloud.database.fetch(stored_sql) == expected
+
+
+async def test_network_agent_is_woken_only_by_a_phase_that_changes_its_ports(
+    create_cloud, monkeypatch
+):
+    monkeypatch.setattr(revisions, "RECHECK_INTERVAL_S", 3600)
+    fleet = Fleet()
+    await fleet.start(await create_cloud(5), 5)
+
+    async def watch_next(request_type):
+        revision = (await fleet.destination.call(request_type(-1))).revision
+        watch = asyncio.create_task(fleet.destination.call(request_type(revision)))
+        await asyncio.sleep(0.1)
+        return watch
+
+    ports = await watch_next(WatchPorts)
+    await fleet.cloud.run_operation(start_migration, "move", 100, 0)
+    assert (await asyncio.wait_for(ports, 5)).ports[0].incoming
+
+    ports, guests = await watch_next(WatchPorts), await watch_next(WatchHost)
+    await fleet.report(fleet.destination, "listening")
+    assert (await asyncio.wait_for(guests, 5)).guests[0].migration.phase == "copying"
+    await fleet.report(fleet.source, "switched")
+    assert not ports.done()
+    await fleet.confirm_routes()
+    assert not (await asyncio.wait_for(ports, 5)).ports[0].incoming
+
+
+async def test_abort_names_the_deletion_of_its_guest(cloud, fleet):
+    await fleet.begin_copy()
+    await cloud.client.delete(f"/v1/servers/{fleet.guest_id}")
+
+    await fleet.report(fleet.source, "aborted", reason="failed", detail="has no such guest")
+
+    row = await fleet.get_row()
+    assert (row.phase, row.reason, row.detail) == ("aborted", "cancelled", "the guest was deleted")
 
 
 async def test_administrator_pins_and_unpins_a_guest(cloud, fleet):

@@ -119,10 +119,7 @@ async def test_rollback_stops_the_build_of_another_leader(
         ("CREATE INDEX search ON servers (slow_lower(name))", "only CREATE INDEX CONCURRENTLY"),
     ],
 )
-async def test_failed_build_leaves_no_index(
-    driver, session, unblock_build, monkeypatch, sql, expected_message
-):
-    monkeypatch.setattr(schema, "STATEMENT_TIMEOUT_S", 0.3)
+async def test_failed_build_leaves_no_index(driver, session, unblock_build, sql, expected_message):
     await session.execute(INSERT_SQL, 1)
     bundle = create_index_bundle(sql)
 
@@ -173,11 +170,11 @@ class SlowLink:
             )
 
     async def _copy(self, reader, writer):
-        while data := await reader.read(65536):
-            await wait_until(lambda: self.bytes_per_s)
-            await asyncio.sleep(len(data) / self.bytes_per_s)
-            writer.write(data)
-        writer.close()
+        with contextlib.closing(writer):  # A standby that stops with unread data resets the link.
+            while data := await reader.read(65536):
+                await wait_until(lambda: self.bytes_per_s)
+                await asyncio.sleep(len(data) / self.bytes_per_s)
+                writer.write(data)
 
 
 @pytest.fixture

@@ -1,4 +1,5 @@
 import asyncio
+import select
 import socket
 import ssl
 
@@ -8,6 +9,7 @@ from starlette.responses import Response
 from hitless.rpc.http_server import HttpServer
 from hitless_cloud.driver.probes import api_connection
 from tests.rpc.test_peer import build_context
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -18,7 +20,7 @@ async def replica(tmp_path):
     async def respond(scope, receive, send):
         requests.append((scope["path"], scope["client"][1]))
         if scope["path"] == "/stall":
-            await asyncio.sleep(2)
+            await asyncio.sleep(60)
         if scope["path"] == "/drop":
             scope["state"]["hitless.connection"].close()
         await Response(b"body", 404 if scope["path"] == "/missing" else 200)(scope, receive, send)
@@ -33,7 +35,7 @@ async def replica(tmp_path):
 
 async def test_connection_is_reused_and_no_request_is_repeated(replica, monkeypatch):
     server, requests, connect = replica
-    monkeypatch.setattr(api_connection, "REQUEST_TIMEOUT_S", 1)
+    monkeypatch.setattr(api_connection, "REQUEST_TIMEOUT_S", 5)
     connection = connect("replica")
 
     async def is_success(path):
@@ -45,7 +47,7 @@ async def test_connection_is_reused_and_no_request_is_repeated(replica, monkeypa
     assert len({port for _, port in requests[:3]}) == 1
     for item in list(server._connections):
         item.close()
-    await asyncio.sleep(0.2)
+    await wait_until(lambda: select.select([connection._connection.sock], [], [], 0)[0])
     assert await is_success("/")
     connection.close()
 

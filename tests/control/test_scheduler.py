@@ -17,6 +17,7 @@ async def place_server(cloud, **fields):
     return (await cloud.get_placement(server["id"]))["host"]
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_concurrent_schedulers_never_overcommit(cloud):
     for index in range(3):
         await cloud.add_node(f"host-{index}")
@@ -62,6 +63,7 @@ async def test_placement_follows_pool_preference_and_cordon(cloud):
     assert await place_server(cloud) == "small"
 
 
+@pytest.mark.usefixtures("long_lock_timeout")
 async def test_placement_waits_for_an_uncommitted_cordon(cloud):
     await cloud.add_node("host-0")
     server = await cloud.create_server()

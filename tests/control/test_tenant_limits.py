@@ -71,6 +71,7 @@ async def test_pending_servers_are_limited_for_each_tenant(create_cloud, monkeyp
     assert (await (await cloud.add_tenant("bob")).post("/v1/servers", json=body)).is_success
 
 
+@pytest.mark.usefixtures("default_database_timeouts")
 async def test_rule_updates_that_wait_for_a_lock_leave_connections_to_other_tenants(cloud):
     path = f"/v1/servers/{(await cloud.create_server())['id']}/rules"
     other = await cloud.add_tenant("bob")

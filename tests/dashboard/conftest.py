@@ -6,12 +6,20 @@ from hitless.orchestrator.model.policy import Policy
 from hitless.server.api.messages import ApplyRequest, PolicyChange
 from tests.dashboard.servers import run_api, run_servers
 from tests.drivers.static_fleet import run_static_fleet
+from tests.node import conftest as harness
 from tests.support.waiting import wait_until
 
+# These tests check no pause, so a stall of the machine must not abort their handoffs.
+EXTEND_HANDOFF_TIMEOUTS = """
+from hitless.protocol import supervision
+supervision.EXPORT_TIMEOUT_S, supervision.HANDOFF_TIMEOUT_S = 20, 30
+"""
+SERVICE_PROGRAM = EXTEND_HANDOFF_TIMEOUTS + "import runpy, sys; runpy.run_path(sys.argv[1])"
 COMPONENT = {
     "name": "service",
     "roles": ["host"],
     "switch": "handoff",
+    "command": ["{python}", "-c", SERVICE_PROGRAM, "{bundle}/service.py"],
     "environment": {"DEFECT": ""},
 }
 
@@ -29,11 +37,12 @@ def hold_path(tmp_path):
 
 
 @pytest.fixture
-async def fleet(database_config, hold_path):
+async def fleet(database_config, hold_path, monkeypatch):
+    monkeypatch.setattr(harness, "AGENT_PROGRAM", EXTEND_HANDOFF_TIMEOUTS + harness.AGENT_PROGRAM)
     script = f"while [ -e {hold_path} ]; do sleep 0.05; done"
     scripts = {"host.cordon": "true", "host.drain": script, "host.uncordon": "true"}
     manifest_keys = {
-        "components": [COMPONENT | {"command": ["{python}", "{bundle}/service.py"]}],
+        "components": [COMPONENT],
         "commands": [{"name": n, "command": ["sh", "-c", text]} for n, text in scripts.items()],
         "schema_steps": [],
     }

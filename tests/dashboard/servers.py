@@ -18,7 +18,7 @@ from hitless.server.config import ClientConfig, ServerConfig, User
 from tests.support.postgres import find_free_port
 from tests.support.waiting import wait_until
 
-TOKENS = {"viewer": "viewer-token", "operator": "operator-token"}
+TOKENS = {"viewer": "viewer-token", "oncall": "oncall-token", "operator": "operator-token"}
 USERS = tuple(
     User(role, role, hashlib.sha256(t.encode()).hexdigest()) for role, t in TOKENS.items()
 )

@@ -59,7 +59,7 @@ async def test_driver_without_capabilities_shows_its_nodes_and_what_it_lacks(cor
     await expect(page.locator("#headline")).to_have_text("release 7")
     await expect(page.locator("#legend")).to_have_text("Nodes: 2 idle")
     await expect(page.locator("#api-summary")).to_have_text("The driver has no API to probe.")
-    await expect(page.locator("#commands button:visible")).to_have_count(0)
+    await expect(page.locator("#commands button:visible")).to_have_text(["Upgrade…"])
     await page.fill("#node-name", "XXX")
     await page.press("#node-name", "Enter")
     await expect(page.locator("#node-title")).to_have_text(LONG_NAME)

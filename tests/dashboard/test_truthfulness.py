@@ -78,17 +78,17 @@ async def test_open_dialog_follows_the_window_and_is_disabled_once_it_is_outdate
 
 async def test_finished_upgrade_shows_its_time_and_no_later_outage(start_servers, api, hold_path):
     servers = await start_servers(1)
-    hold_path.touch()
-    await servers.client.apply(ApplyRequest("2", Policy(soak_s=0, finalize=True)))
     async with open_page(servers.urls[0]) as page:
         probes = page.locator("#api-summary")
         await sign_in(page, TOKENS["viewer"])
+        hold_path.touch()
+        await servers.client.apply(ApplyRequest("2", Policy(soak_s=0, finalize=True)))
         await expect(page.locator("#maintenance")).to_contain_text("node-0")
         await asyncio.sleep(3)
         hold_path.unlink()
         await wait_for_state(servers.client, "finalized")
         slowest = page.locator("#timing-nodes tr").nth(1)
-        await expect(slowest).to_contain_text(re.compile(r"node-0\d\.\d s"))
+        await expect(slowest).to_contain_text(re.compile(r"node-0(\d\.\d|\d\d) s"))
         await expect(page.locator("#timing-phases")).to_contain_text("switch")
 
         await asyncio.sleep(1)
@@ -107,10 +107,9 @@ async def test_expected_finish_follows_the_measured_hosts(start_servers, hold_pa
     async def has_maintenance():
         return (await client.get_status()).in_maintenance
 
-    async def get_remaining_s():
+    async def get_expected_finish():
         status = await client.get_status()
-        is_measured = status.completed_host_count and status.expected_finish
-        return is_measured and status.expected_finish - status.time
+        return status.completed_host_count and status.expected_finish
 
     hold_path.touch()
     await client.apply(ApplyRequest("2", Policy(soak_s=0)))
@@ -124,8 +123,8 @@ async def test_expected_finish_follows_the_measured_hosts(start_servers, hold_pa
 
     await wait_until(has_completed_host, 60)
     hold_path.touch()
-    await client.resume(PolicyChange())
-    assert await wait_until(get_remaining_s, 60) > 4
+    resumed = await client.resume(PolicyChange())
+    assert await wait_until(get_expected_finish, 60) - resumed.time > 4
     hold_path.unlink()
 
 

@@ -125,6 +125,42 @@ async def test_cancelled_commit_wait_is_not_a_success(server, database):
         await commit
 
 
+async def test_commit_before_the_barrier_frees_its_locks_but_confirms_nothing(server, database):
+    payloads = []
+    database.listen("changes", payloads.append)
+    await wait_until(lambda: payloads)
+
+    async def insert():
+        async with database.transaction() as connection:
+            await connection.execute("LOCK items; INSERT INTO items VALUES (1)")
+            connection.commits_before_barrier = True
+            connection.commit_notifications.append(("changes", ["1"]))
+
+    await remove_quorum(server)
+    commit = asyncio.create_task(insert())
+
+    await wait_until(lambda: "1" in payloads)
+    async with database.open_session(timeout_s=1) as session:
+        await session.execute("BEGIN; LOCK items NOWAIT")
+    assert not commit.done()
+    with pytest.raises(DatabaseUnavailableError):
+        await database.fetch("TABLE items")
+    with pytest.raises(OutcomeUnknownError):
+        await commit
+
+
+async def test_listener_replaces_its_own_connection(server, database):
+    payloads = []
+    database.listen("changes", payloads.append)
+    await wait_until(lambda: payloads == [""])
+
+    server.run_sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query ~ '^LISTEN'")
+
+    await wait_until(lambda: payloads == ["", ""])
+    await database.execute("NOTIFY changes, 'payload'")
+    await wait_until(lambda: payloads == ["", "", "payload"])
+
+
 async def test_late_transaction_has_no_effect(database):
     with pytest.raises(DatabaseUnavailableError):
         async with database.transaction(timeout_s=0.2) as connection:
@@ -290,3 +326,11 @@ async def test_statement_that_fails_at_the_commit_has_no_effect_and_notifies_nob
 
     assert await wait_until(lambda: payloads[1:]) == ["2"]
     assert await database.fetch("TABLE items") == [(2,)]
+
+
+async def test_connection_that_is_closed_during_a_notifying_commit_has_an_unknown_outcome(database):
+    with pytest.raises(OutcomeUnknownError):
+        async with database.transaction() as connection:
+            connection.commit_statements.append("SELECT pg_sleep(60)")
+            connection.commit_notifications.append(("changes", ["1"]))
+            asyncio.get_running_loop().call_later(0.1, connection.terminate)

@@ -49,6 +49,7 @@ ADDITIONS = """
 [[users]]
 name = "bob"
 role = "viewer"
+expires_at = 2999-01-01T00:00:00Z
 [database.parameters]
 shared_buffers = "128MB"
 """
@@ -130,7 +131,11 @@ def add_host(machines):
 
 
 def wait_for_probe_deletion(machines, tenant_guest_counts):
-    """An upgrade deletes its probe guests in the background."""
+    """An upgrade deletes its probe guests in the background, and one may still be starting."""
+    sql = "SELECT count(*) FROM tenants WHERE name = 'hitless:probe'"
+    machines["control-0"].wait_until_succeeds(
+        f'cd /; [ "$(runuser -u postgres -- psql -XAtd cloud -c "{sql}")" = 0 ]'
+    )
     for name, count in tenant_guest_counts.items():
         machines[name].wait_until_succeeds(f"[ $(pgrep -cx hitless-guest) = {count} ]")
 
@@ -146,7 +151,9 @@ def change_inventory(machines):
         f"echo '{ADDITIONS}' >>inventory.toml"
     )
     show_setting = "cd /; runuser -u postgres -- psql -XAtc 'SHOW shared_buffers'"
+    server_pid = control.get_main_pid("hitless-server")
     assert install_inventory(operator) == machines.keys() - {"operator", "storage-0"}
+    assert control.get_main_pid("hitless-server") == server_pid
     assert control.run_script(show_setting) == "512MB"
     assert (
         install_inventory(operator, "--restart-database --limit hitless_control") == CONTROL_NODES

@@ -64,7 +64,7 @@ def edit_inventory(path, old, new):
         ('"alice"', '"../alice"', r"name='../alice' must be.*users\[0\]"),
         ('"alice"', '"admin"', "admin.token is the tenant API's"),
         ('"operator"', '"viewer"', 'no user with role="operator"'),
-        ('"operator"', '"root"', "role='root' is neither"),
+        ('"operator"', '"root"', "role='root' is not one of"),
         ('release = "1"', 'release = "../1"', "release='../1' must be"),
         ('release = "1"', 'release = 1\nstorage_addresses = ["10.4.0.1"]', "not ADDRESS:PORT"),
         ('"/usr/local/bin/hitless-guest"', '"hitless-guest"', "needs an absolute path"),

@@ -8,6 +8,8 @@ import msgspec
 import pytest
 
 from hitless.orchestrator.runtime.calls import call_with_retry
+from hitless.protocol.logs import LOGS_QUERY, LogReply, LogRequest
+from hitless.protocol.usage import NODE_AGENT
 from hitless_cloud.linux.namespaces import enter_network_namespace
 from tests.deployment.machines import boot_machine
 from tests.node.conftest import NodeHarness
@@ -119,6 +121,43 @@ async def test_unit_that_does_not_become_ready_is_restored(machine, node):
     assert (await node.switch_to(build_bundle(node, "2", ""), "up")).state == "failed"
     assert (await get_unit_process(node))[0] == "1"
     assert machine.run_script("cat /run/web/text") == "first"
+
+
+async def read_log_text(node, component=""):
+    argument = msgspec.msgpack.encode(LogRequest(component=component))
+    reply = await node.client.query(node.name, NODE_AGENT, LOGS_QUERY, argument)
+    return "\n".join(msgspec.msgpack.decode(reply, type=LogReply).lines)
+
+
+async def start_journal(machine, node):
+    """The test machines' units otherwise write to files."""
+    for name in ("systemd-journald.service", "systemd-journald.socket"):
+        write_unit(machine, name, Path("/lib/systemd/system", name).read_text())
+    machine.run_script(
+        "rm /usr/lib/systemd/system/service.d/log.conf; systemctl daemon-reload\n"
+        "systemctl start systemd-journald; systemctl restart hitless-node"
+    )
+    await node.wait_until_settled()
+
+
+async def test_failed_switch_has_the_last_lines_from_the_journal(machine, node):
+    await start_journal(machine, node)
+    write_unit(machine, "web.service", UNIT.replace("printf", 'echo "text=$$TEXT."; printf'))
+    outcome = await node.switch_to(build_bundle(node, "2", ""), "unit")
+    assert outcome.detail.endswith("; its last lines: text=.")
+    assert "text=." in await read_log_text(node, "web")
+
+    process = {
+        "name": "worker",
+        "switch": "restart",
+        "unit": "",
+        "command": ["sh", "-c", "echo bad schema >&2; exec sleep 600"],
+        "readiness_command": ["false"],
+    }
+    outcome = await node.switch_to(build_bundle(node, "3", "third", process), "process")
+    assert outcome.detail.endswith("; its last lines: bad schema")
+    assert "bad schema" in await read_log_text(node)
+    assert "bad schema" not in await read_log_text(node, "web")
 
 
 async def test_unit_is_started_again_after_systemd_has_given_up(machine, node):

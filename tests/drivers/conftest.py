@@ -11,6 +11,7 @@ from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.server.leadership.election import Candidate
 from hitless.server.storage.store import JournalStore, PostgresJournal
 from tests.drivers.static_fleet import NodeRouter, run_static_fleet
+from tests.support.database_timeouts import long_database_timeouts  # noqa: F401
 
 
 @pytest.fixture
@@ -72,3 +73,9 @@ async def elect_leader(fleet):
 @pytest.fixture
 async def orchestrator(fleet, start_orchestrator):
     return await start_orchestrator(await fleet.create_driver(1))
+
+
+@pytest.fixture
+def driver_options():
+    """Further fields of the OpenStack driver's configuration. A module can override it."""
+    return {}

@@ -1,5 +1,6 @@
 """The conformance suite's harnesses for the built-in, OpenStack and simulated clouds."""
 
+import asyncio
 import dataclasses
 import json
 import types
@@ -51,9 +52,9 @@ class BuiltinHarness:
         self._links = {}
         self._old_api = None
 
-    async def start(self):
-        await self._cloud.start(1)
-        self._links = {name: await self._cloud.add_node(name) for name in HOSTS}
+    async def start(self, release=1):
+        await self._cloud.start(release)
+        self._links = {name: await self._cloud.add_node(name, release=release) for name in HOSTS}
         self._api = self._cloud.api
 
     async def create_driver(self, epoch):
@@ -111,12 +112,22 @@ class BuiltinHarness:
         return Move("move", await self._cloud.run_server(self._links[self.node]), *HOSTS)
 
     async def finish_migration(self, move):
-        for host, status in (
-            (move.destination, "listening"),
-            (move.source, "switched"),
-            (move.source, "finished"),
-            (move.destination, "finished"),
-        ):
+        await self._report_statuses(move, [move.destination], "listening")
+        await self._report_statuses(move, [move.source], "switched")
+        await self._report_statuses(move, HOSTS, "finished")
+
+    async def enable_copy_ahead(self):
+        """The test has started this harness with release 5."""
+
+    async def finish_first_round(self, move):
+        await self._report_statuses(move, [move.destination, move.source], "listening")
+
+    async def finish_abort(self, move):
+        await self._report_statuses(move, [move.source], "aborted")
+        await self._report_statuses(move, HOSTS, "finished")
+
+    async def _report_statuses(self, move, hosts, status):
+        for host in hosts:
             await report_guest(self._links[host], move.guest_id, "incoming", "move", status)
 
 
@@ -249,3 +260,11 @@ class SimulatorHarness:
 
     async def finish_migration(self, move):
         """It completes as virtual time passes."""
+
+    finish_abort = finish_migration
+
+    async def enable_copy_ahead(self):
+        """The simulated cloud can copy ahead at every version."""
+
+    async def finish_first_round(self, move):
+        await asyncio.sleep(60)

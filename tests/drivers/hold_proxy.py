@@ -19,6 +19,14 @@ SCRIPT = (Path(__file__).parents[2] / "deploy/openstack/hold-requests.lua").read
 RULE = "http-request lua.hitless_hold if !METH_GET"
 
 
+def is_serving(socket_path, process):
+    """The socket's file exists before HAProxy listens on it."""
+    try:
+        return f"\nPid: {process.pid}\n" in proxy.send_command(socket_path, "show info")
+    except CommandError:
+        return False
+
+
 class HoldProxy:
     def __init__(self, directory, listener, executor):
         self.sockets = (str(directory / "admin"),)
@@ -45,7 +53,7 @@ class HoldProxy:
         )
         command = ["haproxy", "-q", "-f", directory / "haproxy.cfg"]
         self._process = subprocess.Popen(command, pass_fds=[descriptor])
-        while not (directory / "admin").exists():
+        while not is_serving(self.sockets[0], self._process):
             assert self._process.poll() is None
             time.sleep(0.01)
 
@@ -62,15 +70,7 @@ class HoldProxy:
         self._process = subprocess.Popen(command, pass_fds=[self._listener.fileno()])
         with gate_path.open("w"):
             yield previous
-        block_until(self._is_serving, 50)
-
-    def _is_serving(self):
-        try:
-            return f"\nPid: {self._process.pid}\n" in proxy.send_command(
-                self.sockets[0], "show info"
-            )
-        except CommandError:
-            return False
+        block_until(lambda: is_serving(self.sockets[0], self._process), 50)
 
     def reboot(self, api_address, synced_state=None, **options):
         """With `synced_state`, the power fails before any later state has reached the disk."""

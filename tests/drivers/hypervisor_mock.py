@@ -44,15 +44,15 @@ def answer_request(state, name, request):
     return {"running": key in state["running"], "copied_mib": 8} | state["observation"]
 
 
-def run_command(path, name):
-    request = json.load(sys.stdin)
+def run_command(path, name, request):
+    identity = {"request_id": request.get("request_id", 0)}
     with edit_state(path) as state:
         defect = state["defects"].get(f"{name} {request.get('host') or request['source']}")
         if defect is None:
-            return print(json.dumps(answer_request(state, name, request)))
+            return print(json.dumps(answer_request(state, name, request) | identity), flush=True)
     if defect == "hang":
         time.sleep(60)
-    return sys.exit("no connection") if defect == "fail" else print(defect)
+    return sys.exit("no connection") if defect == "fail" else print(defect, flush=True)
 
 
 class Hypervisor:
@@ -97,4 +97,5 @@ class Hypervisor:
 
 
 if __name__ == "__main__":
-    run_command(Path(sys.argv[1]), sys.argv[2])
+    for line in sys.stdin:
+        run_command(Path(sys.argv[1]), sys.argv[2], json.loads(line))

@@ -54,6 +54,8 @@ class Server:
             "status": self.status,
             "flavor": {"ram": self.resources["MEMORY_MB"], "extra_specs": self.extra_specs},
             "updated": self.updated,
+            "addresses": {"network": [{"addr": "127.0.0.1"}]},
+            "metadata": {},
             "OS-EXT-SRV-ATTR:host": self.host,
             "OS-EXT-STS:task_state": self.task_state,
             "OS-EXT-STS:power_state": self.power_state,
@@ -76,6 +78,7 @@ class NovaMock:
         self.aggregates = []
         self.agents = []  # Of Neutron.
         self.traits = collections.defaultdict(set)  # By host.
+        self.qemu_versions = collections.Counter()  # By host.
         self.listed_server_count = 0
         self.is_cell_down = False
         self.is_abort_dropped = False  # As by a compute whose copy has not started.
@@ -83,7 +86,7 @@ class NovaMock:
         self.statuses = {}  # Replace the reply, by method and path.
         self.requests = []
         self.on_request = lambda request, body: None
-        self._lock = threading.Lock()
+        self.lock = threading.Lock()
         for host in hosts:
             self.add_host(host)
 
@@ -147,7 +150,7 @@ class NovaMock:
         if not path:
             return {"versions": [_VERSIONS[service]]}
         request = f"{method} /{path}"
-        with self._lock:
+        with self.lock:
             self.requests.append(request)
             self.on_request(request, body)
             if request in self.statuses:
@@ -196,7 +199,16 @@ class NovaMock:
                 del self.services[host], self.inventories[host]
                 return {}
             case "GET", "os-hypervisors", "detail":
-                return {"hypervisors": [{"id": h, "service": {"host": h}} for h in self.services]}
+                hypervisors = [
+                    {"id": h, "service": {"host": h}, "hypervisor_version": self.qemu_versions[h]}
+                    for h in self.services
+                ]
+                return {"hypervisors": hypervisors}
+            case ["POST", "servers"]:
+                return {"server": self.add_server(body["server"]["host"]).describe()}
+            case "DELETE", "servers", server_id if server_id in self.servers:
+                del self.servers[server_id], self.allocations[server_id]
+                return {}
             case _, "servers", server_id, *rest if server_id in self.servers:
                 return self._respond_server(method, self.servers[server_id], rest, body)
         raise StatusError(404)

@@ -32,7 +32,7 @@ def test_builtin_driver(name, database_config, tmp_path, monkeypatch):
         cloud = ControlPlane(database_config, tmp_path)
         harness = BuiltinHarness(cloud, database_config)
         try:
-            await harness.start()
+            await harness.start(5 if name.startswith("copy_ahead.") else 1)
             await conformance.run_check(name, harness)
         finally:
             await cloud.close()
@@ -159,6 +159,10 @@ async def cancel_instead_of_start(original, driver, migration_id, *limits):
     await driver.cancel_migration(migration_id)
 
 
+async def start_instead_of_copy(original, driver, migration_id, link_mib_per_s):
+    await driver.start_migration(migration_id, link_mib_per_s, 0)
+
+
 DEFECTS = {
     "core.healthy_cloud": ("list_nodes", return_constant([])),
     "core.stopped_node_fails_its_check": ("check_node", return_constant([])),
@@ -189,11 +193,15 @@ DEFECTS = {
     "cordon.deposed_leader_cannot_cordon": ("cordon", ignore_epoch),
     "hosts.list_has_only_changes": ("list_hosts", list_all_hosts),
     "hosts.cordon_raises_revision": ("get_host", keep_first_host),
+    "hosts.exchange_matches_guarantees": ("exchange_cordons", return_constant({})),
     "migration.reservation_is_durable_and_idempotent": ("reserve", reserve_without_cordon),
     "migration.refused_reservation_changes_nothing": ("reserve", reserve_one_by_one),
     "migration.cancel_releases_reservation": ("cancel_migration", return_constant(None)),
     "migration.host_with_guest_cannot_reboot": ("prepare_reboot", return_constant(None)),
     "migration.migration_moves_guest": ("start_migration", cancel_instead_of_start),
+    "copy_ahead.guest_moves_only_after_start": ("copy_ahead", start_instead_of_copy),
+    "copy_ahead.start_may_precede_first_round": ("start_migration", return_constant(None)),
+    "copy_ahead.cancel_drops_copy": ("cancel_migration", return_constant(None)),
 }
 
 

@@ -9,9 +9,10 @@ import uuid
 import pytest
 
 from hitless.orchestrator.driver import BlockedError, Move, ReservationRefusedError
+from hitless.orchestrator.model.clock import SystemClock
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.planning.drain.planner import create_planner
-from hitless.protocol.node_api import StepOutcome
+from hitless.protocol.node_api import NodeRefusedError, StepOutcome
 from hitless_openstack import cache_expiry, cordons, migrations
 from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
@@ -22,17 +23,20 @@ HOSTS = ("a", "b", "c", "d")
 
 
 class NodeAgents:
-    """They all run release 33."""
+    """They all run release 33. Only the bundle of those in `reloadable` has `reload`."""
 
     def __init__(self):
-        self.unpinned = []
+        self.unpinned = []  # By a restart.
+        self.reloadable, self.reloaded = set(), []
         self.on_unpin = lambda node: None
 
     async def get_status(self, node):
         return types.SimpleNamespace(selected={"nova-compute": "33"})
 
     async def run_command(self, node, step_id, release, name):
-        self.unpinned.append(node)
+        if name == "reload" and node not in self.reloadable:
+            raise NodeRefusedError(f"release {release} declares no command {name!r} for this node")
+        (self.reloaded if name == "reload" else self.unpinned).append(node)
         self.on_unpin(node)
         return StepOutcome("succeeded")
 
@@ -48,12 +52,12 @@ def agents():
 
 
 @pytest.fixture
-async def new_driver(nova, agents, tmp_path, database_config):
+async def new_driver(nova, agents, tmp_path, database_config, driver_options):
     with nova.serve() as cloud:
         path = tmp_path / "clouds.yaml"
         path.write_text(json.dumps({"clouds": {"mock": cloud}}))
         nodes = tuple(OpenStackNode(name, "compute", "") for name in HOSTS)
-        config = OpenStackConfig("openstack", str(path), "mock", "32", nodes)
+        config = OpenStackConfig("openstack", str(path), "mock", "32", nodes, **driver_options)
         driver = OpenStackDriver(config, agents, database_config)
         await driver.fence(1)
         yield driver
@@ -298,11 +302,14 @@ async def test_refusal_names_only_the_guests_that_no_longer_fit(nova, driver):
 
 def create_drain_planner(driver):
     context = types.SimpleNamespace(
+        clock=SystemClock(),
+        lossy_hosts=(),
         driver=driver,
         policy=Policy(create_reserve_ratio=0),
         owner="operator",
         unfinished_migrations={},
         deferred_hosts=set(),
+        copies_ahead={},
         reboot_duration_s=0,
         create_migration_id=lambda: str(uuid.uuid4()),
     )
@@ -502,6 +509,7 @@ async def test_zones_and_aggregates_become_pools(nova, driver):
     zone = "availability_zone=east"
     assert [hosts[name].pool for name in HOSTS] == [zone, zone, f"{zone},ssd=true", "general"]
     assert hosts["a"].guests[0].pool == zone
+    assert [hosts[name].zone for name in HOSTS] == ["east", "east", "east", ""]
 
 
 async def test_destination_without_a_required_trait_is_refused(nova, driver):

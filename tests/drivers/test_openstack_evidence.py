@@ -68,7 +68,7 @@ class Soak:
         self.listener, self.client = listener, CloudClient()
         config = CanaryConfig("image", "flavor", "network", listener.sockets[0].getsockname()[1])
         self.evidence = Evidence(Nova(self.client), CanaryServers(self.client, config))
-        self._analyzer = Analyzer(build_metrics(("ovn", "compute")), {})
+        self._analyzer = Analyzer(build_metrics(("ovn", "compute"), 180), {})
 
     async def find_harm(self, central_phase):
         """Analyze 30 intervals with connections."""

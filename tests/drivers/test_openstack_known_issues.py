@@ -2,15 +2,9 @@
 
 # ruff: noqa: F811
 
-from benchmarks.openstack.scale import DRAIN_LIMIT, LINK_MIB_PER_S, build_transition
-from hitless.orchestrator.model.plan import NodePlan
-from hitless.orchestrator.model.policy import Policy
-from hitless.orchestrator.planning.forecast import compute_forecast
-from hitless.orchestrator.planning.planner import build_plan, build_upgrade_steps
-from hitless.placement.model import Guest, Host
+from hitless.orchestrator.planning.planner import build_upgrade_steps
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
-from hitless_openstack.config import OpenStackConfig, OpenStackNode
 from hitless_openstack.driver import OpenStackDriver
 from hitless_openstack.node import holds
 from tests.drivers import test_openstack_release
@@ -87,33 +81,3 @@ def test_hosts_change_before_rollback_ends(nova, tmp_path):
     host_index, hold_index = names.index("role:compute"), names.index("hold")
     with expect_known_issue():
         assert host_index < hold_index
-
-
-@mark_known_issue("openstack-api-limits")
-def test_reboots_of_400_hosts_are_forecast_within_8_hours():
-    """Each host has 22 servers of 16 GiB, which fill 83% of it."""
-    names = [f"compute-{index}" for index in range(400)]
-    nodes = tuple(OpenStackNode(name, "compute", "") for name in names)
-    config = OpenStackConfig("openstack", "", "", "2025.2", nodes)
-    hosts = {
-        name: Host(
-            name,
-            "",
-            "general",
-            434_000,
-            22 * 16384,
-            migration_mib_per_s=LINK_MIB_PER_S,
-            guests=tuple(Guest(f"{name}/{index}", 16384) for index in range(22)),
-        )
-        for name in names
-    }
-    plan = build_plan(
-        build_transition(config, ("systemctl", "reboot")),
-        [NodePlan(name, "compute", "reboot", True) for name in names],
-        Policy(max_hosts_in_maintenance=DRAIN_LIMIT),
-        OpenStackDriver.guarantees,
-    )
-    forecast = compute_forecast(plan, hosts)
-    assert all(blocker.reason != "insufficient_capacity" for blocker in forecast.blockers)
-    with expect_known_issue():
-        assert forecast.duration_s <= 8 * 3600

@@ -12,6 +12,8 @@ import pytest
 
 from hitless_openstack.node import ovn, preflight, proxy
 from hitless_openstack.node.programs import CommandError
+from tests.drivers.hold_proxy import is_serving
+from tests.support.waiting import block_until
 
 pytestmark = pytest.mark.timeout(60)
 OPTIONS = """\ufeff[DEFAULT]
@@ -79,8 +81,7 @@ def lab(tmp_path):
         (tmp_path / "api.conf").write_text(f"{OPTIONS}auth_url = http://{address}\n")
         command = ["haproxy", "-q", "-f", tmp_path / "haproxy.cfg"]
         with subprocess.Popen(command) as haproxy:
-            while not ((tmp_path / "admin").exists() and (tmp_path / "front").exists()):
-                time.sleep(0.05)
+            block_until(lambda: is_serving(str(tmp_path / "admin"), haproxy), 50)
             yield types.SimpleNamespace(api=api, sockets=[str(tmp_path / "admin")])
             api.may_reply.set()
             haproxy.kill()

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from click.testing import CliRunner
 
+from benchmarks.openstack.forecast import forecast_upgrade
 from hitless.orchestrator.planning.planner import build_upgrade_steps
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
@@ -65,14 +66,13 @@ def test_inventory_is_a_driver_configuration(manifest, tmp_path):
 def test_only_nova_the_hosts_and_ovn_follow_the_hold(manifest):
     names = [step.name for step in build_upgrade_steps(manifest, OpenStackDriver.guarantees)]
     assert names[names.index("hold") + 1 : names.index("activate")] == [
-        "last_node:control/nova-conductor",
+        "last_node:control/conductor-and-cinder-api",
         "role:control/nova-scheduler",
         "role:control/nova-api",
         "role:compute",
-        "role:control/ovn-databases",
         "expand:ovn_convert_sb",
         "expand:ovn_convert_nb",
-        "role:control/ovn-northd",
+        "role:control/ovn-central",
         "role:control",
     ]
 
@@ -89,13 +89,73 @@ def test_independent_services_share_steps_in_the_order_of_their_guides(manifest)
         assert all(indexes[first] < indexes[second] for first, second in itertools.pairwise(chain))
 
 
+@pytest.mark.parametrize("node", ["storage-0", "compute-0"])
+def test_cinder_api_is_last_and_joins_the_conductor_unless_hosts_run_cinder(nova, tmp_path, node):
+    del nova.services["compute-1"], nova.agents[1]
+    names = ["cinder-scheduler", "cinder-volume", "cinder-backup"]
+    components = names if node == "storage-0" else ["nova-compute", "cinder-backup"]
+    site = SITE.replace("[nodes.compute-0]", f"[nodes.{node}]\ncomponents = {components}")
+    result = generate_files(nova, tmp_path, site)
+    assert result.exit_code == 0, result.output
+    manifest = load_toml(tmp_path / "2026.1/manifest.toml", Manifest)
+    steps = [step.name for step in build_upgrade_steps(manifest, OpenStackDriver.guarantees)]
+    parts = manifest.build_component_parts("control")
+    backup_part = manifest.build_component_parts(node.removesuffix("-0"))["cinder-backup"]
+    api_index = steps.index(f"role:{parts['cinder-api']}")
+    assert steps.index(f"role:{backup_part}") < api_index
+    is_joined = parts["cinder-api"] == parts["nova-conductor"]
+    assert (is_joined, api_index < steps.index("hold")) == (node == "storage-0",) * 2
+
+
 @pytest.mark.parametrize(("unpinned", "expected"), [("", "6.4"), ("2025.2", "6.4"), ("2026.1", "")])
 def test_nova_is_pinned_until_its_own_release_is_unpinned(manifest, unpinned, expected):
-    [component] = (item for item in manifest.components if item.name == "nova-compute")
+    [component] = (item for item in manifest.components if item.name == "nova-conductor")
     prefix = shlex.split(component.environment["HITLESS_RUN"])
     command = [*prefix, "sh", "-c", "echo $OS_UPGRADE_LEVELS__COMPUTE"]
     output = subprocess.check_output(command, env={"HITLESS_UNPINNED": unpinned}, text=True)
     assert output.strip() == expected
+
+
+def test_reboots_of_400_hosts_are_forecast_within_8_hours():
+    forecast = forecast_upgrade("drains and reboots")
+    assert forecast.blockers == ()
+    assert forecast.duration_s <= 8 * 3600
+
+
+def test_group_takes_as_long_as_its_slowest_component(nova, tmp_path):
+    site = f"{SITE}\n[components.keystone]\nexpected_duration_s = 40\n"
+    assert generate_files(nova, tmp_path, site).exit_code == 0
+    durations_s = load_toml(tmp_path / "2026.1/manifest.toml", Manifest).expected_durations_s
+    assert durations_s["role:control/base-services"] == 40
+
+
+def test_hosts_follow_the_oldest_service_and_migrate_concurrently(manifest, tmp_path):
+    table = tomllib.loads((tmp_path / "driver.toml").read_text())["server"]["driver"]
+    assert table["max_concurrent_live_migrations"] == 4
+    for item in (manifest, load_toml(tmp_path / "2025.2/manifest.toml", Manifest)):
+        [environment] = (c.environment for c in item.components if c.name == "nova-compute")
+        assert environment["OS_UPGRADE_LEVELS__COMPUTE"] == "auto"
+        assert environment["OS_DEFAULT__MAX_CONCURRENT_LIVE_MIGRATIONS"] == "4"
+        assert "6.4" not in environment["HITLESS_RUN"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "can_reload"),
+    [
+        ("", "", True),
+        ("nova = { path", 'nova = { image = "kolla/{component}", path', False),
+        (
+            'rack = "a"',
+            'components = ["nova-compute", "cinder-volume"]\n[nodes.compute-1]\n'
+            'components = ["nova-compute", "cinder-volume"]',
+            False,
+        ),
+    ],
+)
+def test_containers_and_hosts_with_cinder_have_no_reload(nova, tmp_path, old, new, can_reload):
+    assert generate_files(nova, tmp_path, SITE.replace(old, new)).exit_code == 0
+    commands = load_toml(tmp_path / "2026.1/manifest.toml", Manifest).commands
+    assert ("reload" in {command.name for command in commands}) == can_reload
 
 
 @pytest.mark.parametrize(

@@ -2,13 +2,16 @@
 
 import asyncio
 import shutil
+import signal
 
 import pytest
 
 from hitless.drivers.discovery import load_driver_factory
+from hitless.node.client import REPLY_TIMEOUT_S
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.configuration import ConfigurationError
+from hitless.protocol.node_api import NodeUnreachableError
 from tests.drivers.static_fleet import NAMES, REBOOT
 from tests.support.waiting import wait_until
 
@@ -202,3 +205,37 @@ def test_server_refuses_an_invalid_configuration(tmp_path, content, table, expec
     defaults = {"kind": "static", "inventory": str(path), "initial_release": "1"}
     with pytest.raises(ConfigurationError, match=expected_message):
         load_driver_factory(defaults | table)
+
+
+async def test_node_that_hangs_delays_only_the_first_listing_of_the_members(fleet, elect_leader):
+    driver, process = await elect_leader(), fleet.agents["node-1"].process
+
+    async def list_unreachable_nodes():
+        return [member.node for member in await driver.list_members(unreachable_only=True)]
+
+    async def has_returned():
+        return not await list_unreachable_nodes()
+
+    assert await has_returned()
+    process.send_signal(signal.SIGSTOP)
+    try:
+        assert await list_unreachable_nodes() == ["node-1"]
+        async with asyncio.timeout(3 * REPLY_TIMEOUT_S):  # Each would take one timeout.
+            assert [await list_unreachable_nodes() for _ in range(5)] == [["node-1"]] * 5
+    finally:
+        process.send_signal(signal.SIGCONT)
+    await wait_until(has_returned)
+
+
+async def test_callers_of_a_node_that_hangs_share_one_timeout(fleet):
+    agent = fleet.agents["node-1"]
+    client = agent.create_client()
+    agent.process.send_signal(signal.SIGSTOP)
+    try:
+        async with asyncio.timeout(3 * REPLY_TIMEOUT_S):
+            calls = (client.get_status(agent.name) for _ in range(5))
+            results = await asyncio.gather(*calls, return_exceptions=True)
+    finally:
+        agent.process.send_signal(signal.SIGCONT)
+    assert [type(result) for result in results] == [NodeUnreachableError] * 5
+    assert (await client.get_status(agent.name)).name == agent.name

@@ -1,11 +1,16 @@
 """The static driver drains hosts through the commands of the inventory's `[guests]` table."""
 
 import asyncio
+import contextlib
 import json
+import sys
+from pathlib import Path
 
 import pytest
 
 from hitless.drivers.discovery import load_driver_factory
+from hitless.drivers.static.config import GuestCommands
+from hitless.drivers.static.guests.commands import CommandError, CommandRunner, Listing
 from hitless.orchestrator.driver import BlockedError, Move
 from hitless.protocol.configuration import ConfigurationError
 from tests.drivers.hypervisor_mock import Hypervisor
@@ -30,8 +35,9 @@ async def wait_for_outcome(driver, move):
     return await wait_until(find_finished, timeout_s=30)
 
 
-async def test_each_host_is_empty_at_its_reboot(fleet, start_orchestrator):
-    hypervisor = Hypervisor(fleet, "switch")
+@pytest.mark.parametrize("keeps_running", [False, True])
+async def test_each_host_is_empty_at_its_reboot(fleet, start_orchestrator, keeps_running):
+    hypervisor = Hypervisor(fleet, "switch", keeps_running=keeps_running)
     guests = {HOSTILE_ID: "node-0", "second": "node-0", "third": "node-1"}
     for guest_id, host in guests.items():
         hypervisor.add_guest(guest_id, host)
@@ -67,7 +73,7 @@ async def test_switch_moves_only_the_guests_that_would_not_survive_it(fleet, sta
 @pytest.mark.parametrize(
     ("defect", "expected"),
     [
-        ("hang", "guests.list: .* ran for over 2 s"),
+        ("hang", "guests.list: .* (ran for over|gave no reply in) 2 s"),
         ("fail", "guests.list: .* exited with 1: no connection"),
         ("Welcome!", "guests.list printed an invalid reply: .* b'Welcome!"),
         ('{"memory_mib": -1, "guests": []}', r"Expected `int` >= 0 - at `\$.memory_mib`"),
@@ -78,17 +84,19 @@ async def test_switch_moves_only_the_guests_that_would_not_survive_it(fleet, sta
         ),
     ],
 )
+@pytest.mark.parametrize("keeps_running", [False, True])
 async def test_host_without_a_listing_is_named_and_neither_reboots_nor_gets_guests(
-    fleet, elect_leader, defect, expected
+    fleet, elect_leader, defect, expected, keeps_running
 ):
-    hypervisor = Hypervisor(fleet, timeout_s=2)
+    hypervisor = Hypervisor(fleet, timeout_s=2, keeps_running=keeps_running)
     move, driver = await hypervisor.create_move(), await elect_leader()
     hypervisor.set_defect("list", "node-1", defect)
     await driver.list_members()
     [blocker] = await driver.check_cloud()
     assert blocker.subject == "node-1"
-    with pytest.raises(BlockedError, match=expected):
+    with pytest.raises(BlockedError, match=expected) as caught:
         await driver.prepare_reboot("node-1")
+    assert [item.reason for item in caught.value.blockers] == ["step_failed"]
     assert not await driver.reserve([move], cordon="node-0", owner="upgrade")
     hypervisor.set_defect("list", "node-1", None)
 
@@ -97,6 +105,35 @@ async def test_host_without_a_listing_is_named_and_neither_reboots_nor_gets_gues
 
     await wait_until(has_no_blocker)
     assert await driver.reserve([move], cordon="node-0", owner="upgrade")
+
+
+async def test_running_command_is_reused_until_it_answers_another_request():
+    """It reports its process ID as the memory, and repeats its reply for the host "twice"."""
+    script = """import json, os, sys
+for request in map(json.loads, sys.stdin):
+    reply = {"memory_mib": os.getpid(), "guests": [], "request_id": request["request_id"]}
+    print((json.dumps(reply) + "\\n") * (1 + (request["host"] == "twice")), end="", flush=True)"""
+    commands = GuestCommands((), *[(sys.executable, "-Sc", script)] * 4, keeps_running=True)
+
+    async def query_pid(host):
+        return (await runner.query(commands, "list", {"host": host}, Listing)).memory_mib
+
+    with contextlib.closing(CommandRunner()) as runner:
+        first_pid = await query_pid("once")
+        assert await query_pid("twice") == first_pid
+        with pytest.raises(CommandError, match="it has request_id=2, expected 3"):
+            await query_pid("once")
+        second_pid = await query_pid("once")
+        assert second_pid != first_pid
+    await wait_until(lambda: not any(Path(f"/proc/{n}").exists() for n in (first_pid, second_pid)))
+
+
+async def test_hosts_are_listed_again_after_an_idle_period(fleet, elect_leader):
+    hypervisor, driver = Hypervisor(fleet, max_age_s=0.2), await elect_leader()
+    assert (await driver.list_hosts({}))["node-0"].guests == ()
+    hypervisor.add_guest("new", "node-0")
+    await asyncio.sleep(0.5)
+    assert [guest.guest_id for guest in (await driver.list_hosts({}))["node-0"].guests] == ["new"]
 
 
 async def test_guest_that_has_appeared_since_the_drain_blocks_the_reboot(fleet, elect_leader):

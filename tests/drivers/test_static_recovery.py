@@ -96,7 +96,8 @@ class Server:
         await self.open_database()
         current, lease = await self.create_backup(), await self.store.get_lease()
         documents = backup.select_documents(current, {}, is_restore_pending=False)
-        await backups.restore_backup(self.database, backup, lease, documents)
+        replaced = backup.build_replaced_header(current)
+        await backups.restore_backup(self.database, backup, lease, documents, replaced)
         await self.start()
 
     async def restart(self):

@@ -12,7 +12,6 @@ from tests.drivers.test_static_recovery import (
     read_header,
     server,  # noqa: F401
 )
-from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import wait_until
 
 # ruff: noqa: F811
@@ -115,7 +114,6 @@ async def test_node_that_has_just_returned_is_uncordoned_with_its_command(
     assert fleet.list_events("node-1")[-1] == "1 host.uncordon"
 
 
-@mark_known_issue("restore-without-headers")
 async def test_old_backup_in_an_intact_database_can_roll_back_without_headers(fleet, server):
     backup = await server.create_backup()
     await server.apply("ready_to_finalize")
@@ -125,7 +123,6 @@ async def test_old_backup_in_an_intact_database_can_roll_back_without_headers(fl
     status = await wait_until(
         lambda: (status := server.leader.get_status()).state == "paused" and status
     )
-    with expect_known_issue():
-        assert status.can_roll_back
+    assert status.can_roll_back
     await server.roll_back()
     assert (fleet.count_runs("expand"), fleet.count_runs("expand.undo")) == (1, 1)

@@ -434,7 +434,10 @@ async def restarted_standbys_elect_while_the_primarys_agent_is_stopped(cluster, 
 async def primary_that_accepts_no_connections_is_replaced(cluster, load):
     primary, standby, _ = await cluster.wait_until_healthy()
     epoch = await get_epoch(cluster, standby)
-    [postmaster] = primary.list_pids(b"bin/postgres")
+    # A new backend has the postmaster's command line until it sets its title.
+    [postmaster] = await wait_until(
+        lambda: len(pids := primary.list_pids(b"bin/postgres")) == 1 and pids
+    )
     os.kill(postmaster, signal.SIGSTOP)
 
     async def has_new_epoch():

@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import contextlib
 import itertools
 import random
 import time
@@ -10,6 +11,7 @@ from typing import NamedTuple
 
 from hitless.database.client import Database
 from hitless.database.config import DatabaseUnavailableError, OutcomeUnknownError
+from tests.support.waiting import wait_until
 
 _KEY_COUNT = 200
 _ZIPF_WEIGHTS = list(itertools.accumulate(1 / (rank + 4) for rank in range(_KEY_COUNT)))
@@ -46,8 +48,9 @@ class Load:
         self._tasks = set()
 
     async def start(self):
+        await self._wait_for_connection()
         for sql in _SCHEMA:
-            await self.clients[0].execute(sql)
+            await self.clients[0].execute(sql, timeout_s=60)
         self._generator = asyncio.create_task(self._generate())
 
     def is_running(self):
@@ -57,6 +60,7 @@ class Load:
         """Return the violations. Call it once the database is available."""
         self._generator.cancel()
         await asyncio.gather(*self._tasks)
+        await self._wait_for_connection()
         rows = await self.clients[0].fetch("SELECT id, key, value FROM writes", timeout_s=60)
         for client in self.clients:
             await client.close()
@@ -70,6 +74,15 @@ class Load:
             and item.outcome == "ok"
             and item.ended_at - item.started_at < max_latency_s
         )
+
+    async def _wait_for_connection(self):
+        """A client refuses its callers after 1.5 s, while its handshakes go on."""
+
+        async def is_connected():
+            with contextlib.suppress(DatabaseUnavailableError):
+                return await self.clients[0].fetch_value("SELECT true")
+
+        await wait_until(is_connected)
 
     async def _generate(self):
         started_at = time.monotonic()

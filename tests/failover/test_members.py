@@ -8,8 +8,17 @@ from tests.failover.cases import CASES
 from tests.failover.cluster import run_isolated
 from tests.failover.load import Operation, check_history
 
+# Each stops all commits for a part of the detector's 2 s, and fails if that causes an election.
+TIMED_CASES = (
+    "one_member_raises_max_connections",
+    "only_a_lasting_stop_replaces_the_primary",
+    "switchover_needs_no_clone",
+)
 
-@pytest.mark.parametrize("name", CASES)
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(n, marks=pytest.mark.timed if n in TIMED_CASES else ()) for n in CASES]
+)
 def test_case(tmp_path, name):
     assert run_isolated("tests.failover.cases", tmp_path, name).returncode == 0
 

@@ -1,4 +1,4 @@
-"""The model at bounds that take seconds. docs/database.md has the larger ones."""
+"""The model at bounds that take seconds. journal/design/database-agent.md has the larger ones."""
 
 import pytest
 

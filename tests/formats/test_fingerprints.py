@@ -79,7 +79,7 @@ PRODUCT_TYPES = {
     "command record 1": CommandRecord,
     "header 1": Header,
     "static guests 1": GuestState,
-    "manifest 2": Manifest,
+    "manifest 3": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[
         node_messages.NodeRequest, node_api.NodeStatus, node_api.StepOutcome
     ],

@@ -64,7 +64,8 @@ async def is_forwarded_by_kernel(host, address):
     os.kill(pid, signal.SIGSTOP)
     try:
         await wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
-        await asyncio.wait_for(asyncio.open_connection(address, CLOSED_PORT), 0.1)
+        # Unlike asyncio's, a socket's timeout does not hide a reply that has arrived meanwhile.
+        socket.create_connection((address, CLOSED_PORT), 0.1).close()
     except OSError as error:
         return isinstance(error, ConnectionRefusedError)
     finally:

@@ -69,6 +69,7 @@ async def test_guest_with_many_sessions_gets_the_same_cpu_time_as_its_neighbour(
     assert (after[0] - before[0]) / (after[1] - before[1]) == pytest.approx(1, abs=0.3)
 
 
+@pytest.mark.timed
 async def test_successor_creates_missing_groups_and_removes_stale_ones(host, specs):
     parent, pids = host.control_group, host.find_guest_pids()
     await host.call_hypervisor(DeleteGuest("guest-0"))

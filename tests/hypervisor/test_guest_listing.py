@@ -35,6 +35,7 @@ runpy.run_module("hitless_cloud.releases.v3.hypervisor", run_name="__main__")
 """
 
 
+@pytest.mark.timed
 async def test_hypervisor_that_has_handed_off_its_guests_gives_no_listing(host):
     marker = host.directory / "released"
     host.replace_program(2, PREDECESSOR.format(marker=str(marker)))

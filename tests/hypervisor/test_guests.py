@@ -76,6 +76,7 @@ async def test_every_thread_is_real_time_while_no_guest_migrates(host):
     assert {get_scheduling(int(thread_id))[0] for thread_id in thread_ids} == {2, 3}
 
 
+@pytest.mark.timed
 async def test_hypervisor_and_guests_have_their_own_cpus_before_and_after_a_handoff():
     cpu, guest_cpu = min(os.sched_getaffinity(0)), max(os.sched_getaffinity(0))
     config = msgspec.structs.replace(PROCESS_GUESTS, cpus=(cpu,), guest_cpus=(guest_cpu,))

@@ -1,13 +1,14 @@
 import asyncio
 import fcntl
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, StartGuest
 from tests.hypervisor.faults import ECHO_CALLS, inject_kill_after_call, inject_signal
-from tests.hypervisor.host import build_spec
+from tests.hypervisor.host import NBD_PORT, build_spec
 from tests.hypervisor.load import collect_replies_across_crash, run_checked_load
 from tests.support.waiting import wait_until
 
@@ -81,7 +82,7 @@ async def test_recovery_replays_only_after_the_old_connection_has_finished(host)
     guest = await host.start_guest(build_spec(0))
     await guest.call("read", 0, 4)
     write = asyncio.create_task(guest.call("write", 0, "data"))
-    await asyncio.sleep(0.1)
+    await wait_until(lambda: "Write" in log_path.read_text())
     await host.kill_hypervisor()
     assert await write == 4
     events = [line.split()[2:4] for line in log_path.read_text().splitlines() if "Write" in line]
@@ -116,12 +117,18 @@ async def test_pending_lock_and_synced_write_complete_after_a_handoff_and_a_cras
     assert (await lock, await sync) == (None, 3)
 
 
+def has_unread_storage_request():
+    command = ["ss", "-Htn", "state", "established", f"sport = :{NBD_PORT}"]
+    lines = subprocess.check_output(command, text=True).splitlines()
+    return any(int(line.split()[0]) for line in lines)
+
+
 async def test_deletion_that_waits_for_storage_survives_a_handoff(host):
     guest = await host.start_guest(build_spec(0))
     await guest.call("write", 0, "old")
     host.suspend_storage()
     guest.writer.write(b'["write", 0, "new"]\n')
-    await asyncio.sleep(0.2)
+    await wait_until(has_unread_storage_request)
     deletion = asyncio.create_task(host.call_hypervisor(DeleteGuest("guest-0")))
     assert (await host.switch_release(2)).state == "succeeded"
     assert host.find_guest_pids() == {}

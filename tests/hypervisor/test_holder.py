@@ -53,6 +53,7 @@ async def kill_agent_and_hypervisor(host):
     assert await host.get_guest_states() == states
 
 
+@pytest.mark.timed
 async def test_node_agent_and_hypervisor_are_killed_together(host, specs):
     async with run_checked_load(host, specs):
         await kill_agent_and_hypervisor(host)

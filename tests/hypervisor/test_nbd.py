@@ -71,6 +71,7 @@ def has_rto_limit():
 
 
 @pytest.mark.skipif(not has_rto_limit(), reason="needs Linux 6.15")
+@pytest.mark.timed
 async def test_write_resumes_soon_after_a_network_outage(host):
     guest = await host.start_guest(build_spec(0))
     await guest.call("write", 0, "data")

@@ -190,6 +190,7 @@ async def test_packets_stay_in_order_across_holds_under_load(link):
     assert list(map(int, received)) == list(range(BATCH_COUNT * BATCH_LENGTH))
 
 
+@pytest.mark.timed
 async def test_kernel_forwards_after_a_handoff_and_a_crash(host, specs):
     for operation in (functools.partial(host.switch_release, 2), host.kill_hypervisor):
         await operation()
@@ -200,6 +201,7 @@ async def test_packets_flow_without_any_hypervisor(host, specs):
     await check_forwarding_without_hypervisor(host, specs[0].address, 5)
 
 
+@pytest.mark.timed
 async def test_hypervisor_without_ebpf_relays(host, specs):
     host.replace_program(2, NO_BPF_PROGRAM)
     async with run_checked_load(host, specs[:2]):
@@ -210,6 +212,7 @@ async def test_hypervisor_without_ebpf_relays(host, specs):
         await wait_until(lambda: is_forwarded_by_kernel(host, build_spec(9).address))
 
 
+@pytest.mark.timed
 async def test_recovery_without_ebpf_closes_the_gates(host, specs):
     host.replace_program(2, NO_BPF_PROGRAM)
     inject_signal(host, 3, "local_runtime.LocalRuntime.export_state", "SIGKILL").touch()

@@ -11,6 +11,7 @@ from hitless_lab.guest.protocol import Operation, Workload
 from tests.hypervisor.test_qemu import SEED, is_listening, qemu_config  # noqa: F401
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import run_cluster
+from tests.migration.test_copy_ahead import start_copy_ahead, wait_until_idle
 from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.qemu
@@ -53,6 +54,19 @@ async def test_machine_moves_on_several_channels(qemu_config, patch, memory_mib)
                 outcome = await cluster.migrate(spec, max_throttle_ratio=ratio)
                 assert outcome.status == "switched", outcome
                 assert outcome.copied_mib > memory_mib / 4
+
+
+async def test_machine_that_is_copied_ahead_moves_only_after_its_release(qemu_config):  # noqa: F811
+    async with run_cluster(None, 0, config=qemu_config, release=5) as cluster:
+        spec = await start_machine(cluster)
+        await wait_until_idle(migration := await start_copy_ahead(cluster, spec))
+        await asyncio.sleep(2)
+        report = await migration.source.get_report(spec)
+        assert (report.state, report.migration.status) == ("running", "listening")
+
+        await migration.advance("copying")
+
+        assert (await migration.finish()).status == "switched"
 
 
 @pytest.mark.parametrize("victim", ["source", "destination", "machine", "conductor"])

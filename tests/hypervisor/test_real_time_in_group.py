@@ -29,6 +29,7 @@ assert find_own_group() == cpu_shares.find_parent_group() == group
 """
 
 
+@pytest.mark.timed
 async def test_hypervisor_is_real_time_and_its_guests_have_groups():
     async with run_host(has_control_group=True) as host:
         for index, release in enumerate((1, 2)):

@@ -74,7 +74,9 @@ async def test_writes_of_several_threads_reach_the_server_in_parallel(host):
     assert host.read_storage(SPEC, 0, len(content)) == content
 
 
-@pytest.mark.parametrize("event", ["none", "handoff", "crash"])
+@pytest.mark.parametrize(
+    "event", ["none", pytest.param("handoff", marks=pytest.mark.timed), "crash"]
+)
 async def test_writes_beyond_the_pending_limit_complete(event):
     async with run_host(release=4) as host:
         content, writes = await start_stalled_writes(host, MIB, 12)

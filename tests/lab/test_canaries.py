@@ -20,6 +20,11 @@ def test_defect_stops_at_its_canary(tmp_path, defect, expected_subject):
     assert report["pauses"][0]["subject"].startswith(expected_subject)
 
 
+def test_defect_of_migration_stops_at_its_canary(tmp_path):
+    path = write_scenario(tmp_path, "canary-drain", upgrade={"soak_s": 3})
+    assert run_scenario_file(path, tmp_path)["pauses"][0]["subject"].endswith("/guest.migration")
+
+
 def test_checker_reports_a_defect_that_passes_its_canary(tmp_path):
     upgrade = {"defect": "conductor_leaks_memory", "soak_s": 0}
     path, report_path = write_scenario(tmp_path, "smoke", upgrade=upgrade), tmp_path / "report.json"

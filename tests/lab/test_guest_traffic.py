@@ -14,6 +14,7 @@ import types
 import pytest
 
 from hitless_cloud.linux.namespaces import enter_network_namespace
+from hitless_lab.checker.limits import PING_TIMEOUT_S
 from hitless_lab.description import load_description
 from hitless_lab.guest.protocol import SERVICE_PORT, Operation, encode_request
 from hitless_lab.guests import build_rules
@@ -73,7 +74,7 @@ class Cloud:
 
     def is_answered(self, guest):
         client = self.open_socket(self.client.network_namespace)
-        client.settimeout(0.3)
+        client.settimeout(PING_TIMEOUT_S)
         client.sendto(encode_request(Operation.ECHO, 0), (guest.floating_address, SERVICE_PORT))
         with client, contextlib.suppress(TimeoutError):
             return bool(client.recv(100))
@@ -123,9 +124,9 @@ def get_namespace(process):
 
 def receive_datagrams(receiver):
     datagrams = []
-    receiver.settimeout(0.5)
     with contextlib.suppress(TimeoutError):
         while len(datagrams) < 1000:
+            receiver.settimeout(5 if len(datagrams) < REPLY_COUNT else 0.5)
             datagrams.append(receiver.recv(100))
     return datagrams
 

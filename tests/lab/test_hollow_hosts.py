@@ -15,5 +15,5 @@ def test_hollow_hosts_are_upgraded_and_migrate_guests():
     assert result.returncode == 0, result.stdout + result.stderr
     _, upgrade, ledger = map(ast.literal_eval, re.findall("hollow hosts: (.*)", result.stdout))
     assert (upgrade["state"], upgrade["completed_host_count"]) == ("finalized", 81)
-    assert (upgrade["pause_count"], upgrade["error_count"]) == (0, 0)
+    assert (upgrade["pause_count"], upgrade["error_count"]) == (0, 0), result.stdout
     assert ledger["migrations_per_s"] > 0

@@ -8,6 +8,8 @@ import sys
 
 import pytest
 
+from benchmarks.drain_targets import simulate_case
+from hitless.placement.convergence import predict_precopy
 from hitless_lab.checker.history import load_history
 from hitless_lab.checker.limits import MAX_WRITE_OUTAGE_S
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -131,3 +133,26 @@ def test_lost_control_node_delays_no_request_and_no_heartbeat_of_4000_hosts():
     with expect_known_issue():
         assert loss["max_unreachable_host_count"] == 0
         assert slowest_ms <= MAX_WRITE_OUTAGE_S * 1000
+
+
+def test_drain_of_a_fleet_that_is_96_percent_full_refuses_no_create():
+    assert simulate_case("96-limit-12", 103)["refused"] == 0
+
+
+@mark_known_issue("creates-in-a-full-fleet", strict=False)
+def test_canary_of_a_fragmented_fleet_refuses_no_create():
+    run = simulate_case("96-limit-12", 202)
+    with expect_known_issue():
+        assert run["refused"] <= 4  # The fleet refuses those without an upgrade too.
+
+
+def test_region_with_faults_pauses_only_for_its_dead_hosts():
+    assert simulate_case("region", 107)["violations"] == []
+
+
+@mark_known_issue("random-writer-admitted")
+def test_random_writer_that_cannot_converge_is_not_admitted():
+    """The engine aborted this guest, which wrote 1,033 MiB/s and was reported with 960."""
+    prediction = predict_precopy(4096, 960, 3072, link_mib_per_s=1192)
+    with expect_known_issue():
+        assert not prediction.converges

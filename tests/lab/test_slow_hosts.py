@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import statistics
 import subprocess
 import sys
 import time
@@ -9,6 +10,7 @@ import types
 from unittest import mock
 
 from hitless_lab.launcher.slow_hosts import SlowHosts
+from tests.support.waiting import wait_until
 
 HOST = types.SimpleNamespace(name="host-0", host=object())
 COUNTING_PROGRAM = """
@@ -24,13 +26,18 @@ async def test_overlapping_faults_multiply_and_end_separately(tmp_path):
     slow_hosts = SlowHosts(fabric, is_enabled=True)
 
     async def measure_step_rate():
-        size, start_time = os.path.getsize(path), time.monotonic()
-        await asyncio.sleep(0.5)
-        return (os.path.getsize(path) - size) / (time.monotonic() - start_time)
+        """A stall of the machine can stop the program, or let it run, for a whole sample."""
+        rates = []
+        for _ in range(7):
+            size, start_time = os.path.getsize(path), time.monotonic()
+            await asyncio.sleep(0.5)
+            rates.append((os.path.getsize(path) - size) / (time.monotonic() - start_time))
+        return statistics.median(rates)
 
     with path.open("wb") as output:
         process = subprocess.Popen([sys.executable, "-c", COUNTING_PROGRAM], stdout=output)
     try:
+        await wait_until(lambda: os.path.getsize(path))
         await slow_hosts.add_host(HOST, process.pid, None)
         await slow_hosts.set_speed_ratio(HOST, "first", 0.25)
         await slow_hosts.set_speed_ratio(HOST, "second", 0.125)

@@ -55,6 +55,7 @@ class DistantClients:
         self.round_trip_s = round_trip_s
         self.offline_ports = set()  # Their packets are dropped in both directions.
         self.unreachable_ports = set()  # The packets to them are dropped.
+        self.half_open_ports = set()  # Each goes offline after the guest's first SYN-ACK.
         self.anomalies = set()  # From `ConnectionTrace`.
         self._traces = collections.defaultdict(ConnectionTrace)
         self._namespace = create_namespace()
@@ -94,7 +95,12 @@ class DistantClients:
         packet = os.read(source, 2048)
         is_from_guest = source == self._near
         port = int.from_bytes(packet[22:24] if is_from_guest else packet[20:22])
-        if port in self.offline_ports or (is_from_guest and port in self.unreachable_ports):
+        if port in self.offline_ports:
+            return
+        if is_from_guest and port in self.half_open_ports:
+            self.half_open_ports.remove(port)
+            self.offline_ports.add(port)
+        if is_from_guest and port in self.unreachable_ports:
             return
         if anomaly := self._traces[port].add_segment(packet[20:], is_from_guest):
             self.anomalies.add(anomaly)

@@ -104,9 +104,9 @@ async def test_half_open_connection_of_an_offline_client_moves(cluster, clients,
     port = client.getsockname()[1]
     if lost_packets == "SYN-ACK":
         clients.unreachable_ports.add(port)
+    clients.half_open_ports.add(port)
     request = asyncio.create_task(request_stream(clients, spec.address, 5000, client))
-    await asyncio.sleep(ROUND_TRIP_S * 3 / 4)  # The guest has answered the SYN.
-    clients.offline_ports.add(port)
+    await wait_until(lambda: port in clients.offline_ports)
     await check_migrations(cluster, spec, 2)
     assert (TcpState.SYN_RECV, False) in list_guest_states(cluster, spec)
     assert request.done() == (lost_packets == "ACK")
@@ -122,9 +122,12 @@ async def test_client_that_closes_after_the_migration_is_not_reset(cluster, clie
     await wait_for_state(cluster, spec, TcpState.FIN_WAIT2)
     await check_migrations(cluster, spec, 1)
     await check_stream(connection, 1000)
+    # Without the client's FIN, that state lasts for 60 s.
+    await wait_until(
+        lambda: (TcpState.FIN_WAIT2, False) not in list_guest_states(cluster, spec), 30
+    )
     await asyncio.sleep(2 * ROUND_TRIP_S)
     assert clients.anomalies == set()
-    assert (TcpState.FIN_WAIT2, False) not in list_guest_states(cluster, spec)
 
 
 @contextlib.asynccontextmanager

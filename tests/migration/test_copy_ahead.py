@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from hitless_cloud.services.hypervisor.messages import CopyAhead
-from hitless_lab.guest.protocol import Workload
-from tests.migration.clients import Load
+from hitless_lab.guest.protocol import Operation, Workload
+from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster
 from tests.migration.test_migration import read_sent_size
 from tests.support.waiting import wait_until
@@ -33,16 +33,36 @@ async def start_copy_ahead(cluster, spec):
     return migration
 
 
+async def wait_until_idle(migration):
+    async def is_idle():
+        return (await migration.source.get_report(migration.spec)).migration.status == "listening"
+
+    await wait_until(is_idle)
+
+
+async def test_small_guest_is_copied_ahead_without_a_copy_process(guest_path):
+    async with run_cluster(guest_path, 200, release=5) as cluster:
+        spec = await cluster.start_guest(16, Workload(7, 1, 0.02))
+        async with Load(spec.address, 7, bulk=False):
+            migration = await start_copy_ahead(cluster, spec)
+            await wait_until_idle(migration)
+            assert (idle_size := read_sent_size(migration.source)) > 16 * MIB
+            await migration.advance("copying")
+            assert (await migration.finish()).status == "switched"
+            assert read_sent_size(migration.source) - idle_size < 4 * MIB
+
+
 @pytest.mark.parametrize("ending", ["release", "drop", "kill source", "kill destination"])
 async def test_copy_idles_until_it_ends(guest_path, ending):
     async with run_cluster(guest_path, 200, (SHORT_INTERVAL_PATCH, ""), release=5) as cluster:
         spec = await cluster.start_guest(64, Workload(7, 20, 0.02))
         async with Load(spec.address, 7, bulk=False):
             migration = await start_copy_ahead(cluster, spec)
-            await wait_until(lambda: read_sent_size(migration.source) > 64 * MIB)
+            await wait_until_idle(migration)
+            assert read_sent_size(migration.source) > 64 * MIB
             await asyncio.sleep(1)
             await copy_ahead(migration)
-            assert (await migration.source.get_report(spec)).migration.status == "copying"
+            assert (await migration.source.get_report(spec)).migration.status == "listening"
             assert (idle_size := read_sent_size(migration.source)) < 80 * MIB
             if ending.startswith("kill"):
                 await cluster.hosts[ending == "kill destination"].kill_hypervisor()
@@ -50,3 +70,21 @@ async def test_copy_idles_until_it_ends(guest_path, ending):
             outcome = await migration.finish()
             assert outcome.status == ("switched" if ending == "release" else "aborted"), outcome
             assert read_sent_size(migration.source) - idle_size < 32 * MIB
+
+
+async def test_guest_that_stalls_on_its_share_converges_on_the_whole_link(guest_path):
+    """Its working set takes 60 ms on the whole link, and 250 ms beside the three other copies."""
+    async with run_cluster(guest_path, 16, release=5, host_mib_per_s=16) as cluster:
+        spec = await cluster.start_guest(4, Workload(0, 8, 0.25))
+        others = [await cluster.start_guest(60) for _ in range(3)]
+        connection = await connect(spec.address)
+        await wait_until_idle(migration := await start_copy_ahead(cluster, spec))
+        copies = [await cluster.start_migration(other) for other in others]
+        await wait_until(lambda: read_sent_size(migration.source) > 12 * MIB)
+
+        await migration.advance("copying")
+
+        assert (outcome := await migration.finish()).status == "switched", outcome
+        assert (await connection.call(Operation.CHECK_MEMORY)).first == 0
+        for copy in copies:
+            assert (await copy.source.get_report(copy.spec)).migration.status == "copying"

@@ -29,6 +29,12 @@ def test_dirty_rate_of_random_writes_is_within_a_tenth(working_set_mib):
     assert activity.dirty_mib_per_s == pytest.approx(900, rel=0.1)
 
 
+@pytest.mark.parametrize("working_set_mib", [1000, 3000, 6000])
+def test_random_writes_to_a_large_working_set_read_at_most_3_percent_low(working_set_mib):
+    samples = [(t, working_set_mib * -math.expm1(-900 * t / working_set_mib)) for t in WINDOWS_S]
+    assert 873 <= estimate_activity(samples, working_set_mib).dirty_mib_per_s <= 900
+
+
 def test_process_count_follows_the_link_the_format_and_the_resident_size(monkeypatch):
     def get_count(memory_mib, resident_mib, host_mib_per_s, has_frames=True):
         rates = (host_mib_per_s / 4, host_mib_per_s)
@@ -37,6 +43,7 @@ def test_process_count_follows_the_link_the_format_and_the_resident_size(monkeyp
 
     monkeypatch.setattr("os.sched_getaffinity", lambda _: range(32))
     assert [get_count(4096, 4096, rate) for rate in (100, 1192, 2980, 11920)] == [1, 2, 5, 8]
+    assert [get_count(size, size, 2980) for size in (256, 1024, 2048)] == [2, 3, 5]
     assert get_count(4096, 4096, 2980, has_frames=False) == MAX_TLS_PROCESS_COUNT
     assert (get_count(4096, 16, 2980), get_count(8, 8, 2980)) == (1, 0)
 

@@ -146,12 +146,16 @@ async def test_switchover_waits_for_a_half_open_connection(cluster):
     rule = "add table ip test; add chain ip test out { type filter hook output priority 0; }; "
     rule += "add rule ip test out tcp sport 4000 tcp flags & syn == 0 drop"
     subprocess.run(["nft", rule], check=True)
+    pid = cluster.hosts[0].find_guest_pids()[spec.guest_id]
     address = (spec.address, protocol.SERVICE_PORT)
+    # The switchover waits only until the guest repeats its SYN-ACK, a second after the SYN.
+    earliest_repetition_time = time.monotonic() + 1
     connection = Connection(*await asyncio.open_connection(*address, local_addr=("0.0.0.0", 4000)))
+    assert TcpState.SYN_RECV in {entry.state for entry in tcp_diag.list_sockets(pid)}
     migration = await cluster.start_migration(spec)
     await asyncio.sleep(0.5)
-    assert (TcpState.SYN_RECV, False) in list_guest_states(cluster, spec)
-    assert (await migration.source.get_report(spec)).state == "running"
+    state = (await migration.source.get_report(spec)).state
+    assert state == "running" or time.monotonic() > earliest_repetition_time
     subprocess.run(["nft", "delete table ip test"], check=True)
     assert (await migration.finish()).status == "switched"
     assert (await connection.call(Operation.ECHO, 5)).first == 5
@@ -170,11 +174,16 @@ async def test_guest_clock_and_peer_probes_continue(cluster):
     start_ns, before = time.monotonic_ns(), await connection.get_status()
     assert (await cluster.migrate(spec)).status == "switched"
     middle = await connection.get_status()
-    await asyncio.sleep(0.1)
-    after = await connection.get_status()
+
+    async def get_later_status():
+        status = await connection.get_status()
+        has_reply = status.probe_received_count > middle.probe_received_count
+        return status if has_reply and status.work_count > middle.work_count else None
+
+    after = await wait_until(get_later_status)
     assert 0 < after.clock_ns - before.clock_ns <= time.monotonic_ns() - start_ns + 10**6
-    assert after.work_count > middle.work_count > before.work_count
-    assert after.probe_received_count > middle.probe_received_count > 0
+    assert middle.work_count > before.work_count
+    assert middle.probe_received_count > 0
 
 
 async def test_busy_guest_is_refused_before_any_copy_and_moves_once_quiet(guest_path):
@@ -220,6 +229,15 @@ async def test_copy_that_does_not_converge_is_aborted(guest_path):
             outcome = await cluster.migrate(spec, link_mib_per_s=1000)
         assert (outcome.status, outcome.reason) == ("aborted", "not_converging")
         assert outcome.copied_mib < 8 * 8
+
+
+async def test_guest_on_a_slower_path_than_admitted_takes_a_longer_pause(guest_path):
+    """Its working set takes 125 ms, which is above the planner's limit and within the promise."""
+    async with run_cluster(guest_path, link_mib_per_s=16) as cluster:
+        spec = await cluster.start_guest(8, Workload(0, 64, 0.26))
+        async with Load(spec.address, bulk=False):
+            outcome = await cluster.migrate(spec, link_mib_per_s=1000)
+        assert outcome.status == "switched", outcome
 
 
 async def test_throttling_lets_a_guest_at_the_link_rate_converge(guest_path):

@@ -86,7 +86,7 @@ async def test_complete_copy_of_an_aborted_migration_is_discarded(guest_path):
 @contextlib.asynccontextmanager
 async def begin_copy(guest_path):
     """Yield the migration, and the PID of its source, which is blocked with its stream open."""
-    patch = BLOCK_SOURCE.format(method="create")
+    patch = BLOCK_SOURCE.format(method="persist_preparation")
     async with run_cluster(guest_path, patches=(patch, "")) as cluster:
         source, spec = cluster.hosts[0], await cluster.start_guest(4)
         pid = await source.get_hypervisor_pid()

@@ -39,6 +39,7 @@ class NodeHarness:
         self.process = None
         self.clients = []
         self.control_group = None
+        self.log_file = None  # By default, the node agent inherits the test's output.
         (directory / "release.pub").write_bytes(self.keys.public)
         (directory / "boot_id").write_text("boot-1\n")
         self.config = NodeConfig(
@@ -100,7 +101,7 @@ class NodeHarness:
         if initial_bundle is not None:
             Path(self.config.initial_bundle).write_bytes(initial_bundle.content)
         command = [sys.executable, "-c", AGENT_PROGRAM, self.directory / "node.toml"]
-        self.process = subprocess.Popen(command)
+        self.process = subprocess.Popen(command, stdout=self.log_file, stderr=self.log_file)
         if self.control_group is not None:
             self.control_group.add_process(self.process.pid)
         return await self.wait_until_settled()

@@ -9,6 +9,7 @@ import pytest
 from hitless.node.supervision.process import ServiceError, ServiceProcess
 from hitless.protocol import diagnostics
 from hitless.protocol.supervision import Reply
+from tests.orchestrator.harness import on_virtual_loop
 
 
 async def call_prepare(progress_count, poll_count):
@@ -32,11 +33,13 @@ async def call_prepare(progress_count, poll_count):
     await ServiceProcess.call(process, "prepare", 0.05)
 
 
+@on_virtual_loop
 async def test_progress_restarts_the_timeout():
     await call_prepare(50, 50)
 
 
 @pytest.mark.parametrize(("progress_count", "poll_count"), [(5, 50), (1000, 1000)])
+@on_virtual_loop
 async def test_preparation_that_stalls_or_never_ends_fails(progress_count, poll_count):
     with pytest.raises(ServiceError, match="did not answer prepare"):
         await call_prepare(progress_count, poll_count)

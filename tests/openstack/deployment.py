@@ -10,6 +10,7 @@ from pathlib import Path
 
 import msgspec
 
+from hitless.database.config import DatabaseConfig
 from hitless.node.certificates import issuance as certificates
 from tests.deployment.machines import REPOSITORY
 from tests.openstack.cloud import enable_units
@@ -27,7 +28,7 @@ from tests.openstack.settings import INFRA_ADDRESS
 from tests.openstack.units import POSTGRES_PROGRAMS
 from tests.openstack.waiting import map_concurrently, wait_until
 
-OLD_RPC_VERSION = "6.4"
+OLD_RPC_VERSION, NEW_RPC_VERSION = "6.4", "6.5"
 APPLY = ("apply", f"--to={NEW_RELEASE}", "--soak=0s", "--max-hosts-in-maintenance=1", "--yes")
 _SERVER_ADDRESS = f"{INFRA_ADDRESS}:7003"
 
@@ -76,6 +77,7 @@ class Deployment:
             "undo": [f"/usr/local/bin/{program}", "12"],
             "reboot": ["systemctl", "reboot"] if self._reboots_hosts else [],
             "expected_duration_s": 30,
+            "timeout_s": 120,
         }
         site = {
             "clouds_file": str(self.cloud.clouds_file),
@@ -118,6 +120,17 @@ class Deployment:
 
     def run_query(self, *arguments):
         return json.loads(self.run_command(*arguments, "--json"))
+
+    def create_database(self):
+        """Return the configuration of an empty database, for a driver outside the server."""
+        name = f"test_{secrets.token_hex(4)}"
+        self.cloud.infra.run_script(f"createdb -h 127.0.0.1 -U postgres {name}")
+        return DatabaseConfig(
+            addresses=("127.0.0.1:5432",),
+            user="postgres",
+            name=name,
+            password_file=str(self.directory / "token"),
+        )
 
     def _is_serving(self, name):
         result = self.try_command("node", "status", name, "--json")

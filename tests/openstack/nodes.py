@@ -26,8 +26,9 @@ ADDRESSES = {name: f"10.1.0.{index}" for index, name in enumerate([INFRA_NODE, *
 UNIT_DIRECTORY = "/usr/local/lib/systemd/system"
 SYSTEM_PATH = "/usr/local/bin:/usr/sbin:/usr/bin"
 
-# A reboot ends the node's PID namespace, and with it every process of the node.
-_BOOT_LOOP = 'while true; do "$@"; sleep 0.5; done'
+# A reboot ends the node's PID namespace, and with it every process of the node. It then stays off
+# while the file $0 exists.
+_BOOT_LOOP = 'while true; do [ -e "$0" ] || "$@"; sleep 0.5; done'
 
 
 def create_networks():
@@ -64,6 +65,11 @@ class Node:
         self.log_directory = lab_directory / "logs" / name
         self._lab_directory = lab_directory
         self._disk_directory = lab_directory / "disks" / name
+        self.boot_inhibitor = self._disk_directory / "stay-off"
+
+    @property
+    def is_powered(self):
+        return self._find_systemd_pid() is not None
 
     @contextlib.contextmanager
     def boot(self):
@@ -86,7 +92,7 @@ class Node:
         ]
         with create_control_group() as group:
             command = [
-                *("sh", "-c", _BOOT_LOOP, "-"),
+                *("sh", "-c", _BOOT_LOOP, self.boot_inhibitor),
                 *("sh", "-c", 'echo $$ >"$0" && exec "$@"', group / "cgroup.procs"),
                 *("nsenter", f"--net=/run/netns/{self.name}"),
                 *("unshare", "--pid", "--mount", "--uts", "--ipc", "--cgroup", "--kill-child"),

@@ -8,6 +8,8 @@ import pytest
 from hitless_openstack.evidence import CONNECTIONS_METRIC
 from tests.openstack.guests import is_listening, read_guests
 from tests.openstack.nodes import COMPUTE_NODES, OLD_RELEASE, OVN_NODE
+from tests.openstack.versions import read_unit_releases
+from tests.openstack.waiting import wait_until
 
 pytestmark = [pytest.mark.timeout(1200), pytest.mark.filterwarnings("ignore")]
 RELEASE = "central-first"
@@ -38,9 +40,12 @@ def test_preflight_and_canary_each_catch_the_missing_pin(cloud, deployment):
     print(deployment.run_command("apply", "--to=unchecked", "--soak=30s", "--yes", expected_code=3))
 
     blockers = deployment.run_query("status")["blockers"]
-    assert {(item["reason"], item["subject"].partition("/")[0]) for item in blockers} == {
-        ("guest_probe_failed", OVN_NODE)
-    }
+    assert {item["reason"] for item in blockers} == {"guest_probe_failed"}
+    # The conversion soaks beside northd, and its analysis names the hosts whose canaries fail.
+    nodes = {item["subject"].partition("/")[0] for item in blockers}
+    assert nodes - set(COMPUTE_NODES) == {OVN_NODE}
+    wait_until(lambda: read_unit_releases(cloud)[OVN_NODE, "ovn-northd"] == OLD_RELEASE, 60)
+    wait_until(lambda: all(is_listening(guest.address) for guest in read_guests(cloud)), 60)
     assert CONNECTIONS_METRIC in str(blockers)
     for name in COMPUTE_NODES:
         selected = deployment.run_query("node", "status", name)["selected"]

@@ -2,18 +2,17 @@
 
 import asyncio
 import contextlib
-import secrets
+import time
 import tomllib
 
 import msgspec
 import pytest
 
-from hitless.database.config import DatabaseConfig
 from hitless.orchestrator.driver import Move, ReservationRefusedError
 from hitless_openstack.config import OpenStackConfig
 from hitless_openstack.driver import OpenStackDriver
 from tests.openstack.guests import RESOURCE_NAME, is_listening, read_guests
-from tests.openstack.nodes import IN_PLACE_NODES
+from tests.openstack.nodes import DRAINED_NODES, IN_PLACE_NODES
 from tests.openstack.waiting import wait_until
 
 pytestmark = [pytest.mark.timeout(1200), pytest.mark.filterwarnings("ignore")]
@@ -23,14 +22,7 @@ SOURCE, DESTINATION = IN_PLACE_NODES
 @pytest.fixture
 async def driver(cloud, deployment):
     table = tomllib.loads((deployment.directory / "driver.toml").read_text())["server"]["driver"]
-    name = f"test_{secrets.token_hex(4)}"
-    cloud.infra.run_script(f"createdb -h 127.0.0.1 -U postgres {name}")
-    database = DatabaseConfig(
-        addresses=("127.0.0.1:5432",),
-        user="postgres",
-        name=name,
-        password_file=str(deployment.directory / "token"),
-    )
+    database = deployment.create_database()
     driver = OpenStackDriver(msgspec.convert(table, OpenStackConfig), None, database)
     # HAProxy refuses an earlier epoch, and a later one would end the server's term.
     await driver.fence(deployment.run_query("status")["epoch"])
@@ -184,3 +176,34 @@ async def test_stopped_server_moves_cold_and_starts_again(cloud, driver):
     compute.wait_for_server(server, interval=1, wait=120)
     compute.delete_server(server)
     compute.wait_for_delete(server, interval=1)
+
+
+def list_canary_migrations(cloud):
+    """Return the source, the destination and the status of each, also of deleted servers."""
+    sql = """SELECT source_compute, dest_compute, status FROM nova.migrations JOIN nova.instances
+        ON instance_uuid = instances.uuid WHERE display_name = 'hitless-canary'
+        ORDER BY migrations.id"""
+    return [tuple(row) for row in cloud.query_database(sql)]
+
+
+async def test_migration_check_returns_only_to_an_equal_qemu_and_finds_a_closed_port(cloud, driver):
+    async def check_migration(host, peers):
+        known_count, started_at = len(list_canary_migrations(cloud)), time.monotonic()
+        blockers = await driver.check_migration(host, peers)
+        print(f"the check of {host} took {time.monotonic() - started_at:.0f} s: {blockers}")
+        return blockers, list_canary_migrations(cloud)[known_count:]
+
+    first, second, canary = DRAINED_NODES
+    assert await check_migration(DESTINATION, [first]) == ([], [(first, DESTINATION, "completed")])
+
+    rule = "INPUT -p tcp --dport 49152:49215 -j REJECT --reject-with tcp-reset"
+    cloud.nodes[canary].run_script(f"iptables -A {rule}")
+    try:
+        [blocker], migrations = await check_migration(canary, [first, second])
+    finally:
+        cloud.nodes[canary].run_script(f"iptables -D {rule}")
+    assert (blocker.reason, blocker.subject) == ("guest_probe_failed", f"{canary}/canary.migration")
+    assert [item for item in migrations if item[2] == "completed"] == [
+        (second, first, "completed"),
+        (first, second, "completed"),
+    ]

@@ -1,4 +1,4 @@
-"""Open bugs that only real guests show. `ovs-vswitchd` and QEMU stall as on an overloaded host."""
+"""Open bugs that only real guests show. Daemons stall as on an overloaded host."""
 
 import time
 
@@ -65,19 +65,23 @@ def test_rule_change_applies_within_5_s_of_a_restart_of_ovn_controller(cloud, gu
 
 @mark_known_issue("openstack-api-limits")
 def test_migration_to_a_slow_destination_pauses_for_at_most_500_ms(cloud, guest):
-    """The destination's QEMU runs for 50 ms of each second, until it has resumed the guest."""
+    """The destination's libvirtd, which resumes the guest, stalls until 1 s into the pause."""
     compute, source, key = cloud.connect().compute, cloud.nodes[SOURCE], guest.server_id
-    log_path = f"libvirt/qemu/{source.run_script(f'virsh domname {key}')}.log"
+    destination = cloud.nodes[DESTINATION]
+    pid = destination.run_script("systemctl show --value --property=MainPID libvirtd")
+    speed_mib_per_s = source.run_script(f"virsh migrate-getspeed {key}")
+    # Without this limit, the copy takes 0.4 s and can end before the SIGSTOP.
+    source.run_script(f"virsh migrate-setspeed {key} 1")
     with GuestProbe(guest) as probe:
         compute.live_migrate_server(key, host=DESTINATION, block_migration="auto")
         source.wait_until_succeeds(f"virsh domjobinfo {key} | grep 'Memory processed'")
-        cloud.nodes[DESTINATION].run_script(f"""
-            pid=$(pgrep -f 'qemu-system.*-uuid [{key[0]}]{key[1:]}')
-            for _ in $(seq 180); do
-                kill -STOP $pid; sleep 1; kill -CONT $pid; sleep 0.05
-                ! grep -q reason=migrated {source.log_directory}/{log_path} || break
-            done
-        """)
+        destination.run_script(f"kill -STOP {pid}")
+        try:
+            source.run_script(f"virsh migrate-setspeed {key} {speed_mib_per_s}")
+            source.wait_until_succeeds(f"virsh domstate {key} | grep paused")
+            time.sleep(1)
+        finally:
+            destination.run_script(f"kill -CONT {pid}")
         wait_until(lambda: compute.get_server(key).status == "ACTIVE", 180)
     assert compute.get_server(key).compute_host == DESTINATION
     with expect_known_issue():

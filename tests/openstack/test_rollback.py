@@ -13,10 +13,10 @@ pytestmark = [pytest.mark.timeout(2400), pytest.mark.filterwarnings("ignore:::op
 
 def test_rollback_from_the_hold_is_unnoticed(cloud, deployment):
     initial_releases = read_unit_releases(cloud)
-    expected_switched = {(CONTROL_NODES[0], "nova-conductor")} | {
+    expected_switched = {(CONTROL_NODES[0], "nova-conductor"), (CONTROL_NODES[0], "cinder-api")} | {
         (node, unit)
         for node, unit in initial_releases
-        if node in CONTROL_NODES and not unit.startswith("nova")
+        if node in CONTROL_NODES and not unit.startswith(("nova", "cinder-api"))
     }
     with observe_cloud(cloud) as report:
         log_phase("upgrading to the hold")

@@ -1,5 +1,7 @@
 """Reads what runs on the nodes from the kernel, and not from hitless or from the services."""
 
+import re
+
 from tests.openstack.nodes import INSTALL_DIRECTORY, MANAGED_NODES, NEW_RELEASE, OLD_RELEASE
 from tests.openstack.units import build_units
 
@@ -40,9 +42,19 @@ def read_invocation_id(node, unit):
 
 
 def list_pinned_nodes(cloud):
-    """Return the nodes whose nova-api or nova-compute has its compute RPC version pinned."""
+    """Return the nodes whose nova-api or nova-compute has a fixed compute RPC version."""
     script = """for pid in $(systemctl show --value -p MainPID nova-api nova-compute); do
-        grep -qsz ^OS_UPGRADE_LEVELS__COMPUTE= /proc/$pid/environ && exit
+        grep -qsz '^OS_UPGRADE_LEVELS__COMPUTE=[0-9]' /proc/$pid/environ && exit
     done"""
-    nodes = (*cloud.controls, *cloud.computes)
+    nodes = (node for node in (*cloud.controls, *cloud.computes) if node.is_powered)
     return [node.name for node in nodes if node.try_script(script).returncode == 0]
+
+
+def count_reloads(node):
+    return (node.log_directory / "nova-compute.log").read_text().count("Reloading compute RPC API")
+
+
+def read_selected_rpc_version(node):
+    """Only the log shows it. nova-compute selects it at its first call to another compute."""
+    log = (node.log_directory / "nova-compute.log").read_text()
+    return re.findall(r"Automatically selected compute RPC version ([0-9.]+) from", log)[-1]

@@ -3,6 +3,8 @@
 import random
 import types
 
+from msgspec.structs import replace
+
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.decide import decide
 from hitless.orchestrator.control.fleet import FleetReport
@@ -15,10 +17,12 @@ from hitless.orchestrator.control.observations import (
     RunObservations,
 )
 from hitless.orchestrator.control.pauses import get_pause_to_check, merge_failures
+from hitless.orchestrator.control.waits import review_waits
 from hitless.orchestrator.driver import Blocker, Guarantees, Node
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.periods import Interval
 from hitless.orchestrator.model.plan import NodePlan
-from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.policy import Budget, Policy
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.model.transition import Transition
@@ -34,6 +38,7 @@ UNREACHABLE = Blocker("member_unreachable", "host-0/hypervisor", "sends no heart
 NO_CAPACITY = Blocker("insufficient_capacity", "general", "needs one more host")
 LOCKED = Blocker("schema_lock_timeout", "servers", "is locked")
 HARM = Blocker("api_unhealthy", "control-0/api.errors", "is 5%")
+PACKET_LOSS = Blocker("guest_probe_failed", "guest-0", "loses packets")
 UNMET = Blocker("precondition_failed", "host-0", "has no disk space")
 
 
@@ -74,6 +79,11 @@ class Model:
         self.is_unreachable = False
         self.is_activation_harmful = seed % 4 == 2  # Only the first one.
         self.has_signals = seed % 4 == 3
+        self._policy_fields = {}  # Of every policy.
+        if seed % 5 == 1:
+            self._policy_fields = {"budgets": (Budget("role=host", max_unavailable=3),)}
+        elif seed % 10 == 2:
+            self._policy_fields = {"notice_s": 1}
         self._check_decision = check_decision
         self._start_times = {}  # By running action, in the order of their starts.
 
@@ -94,12 +104,15 @@ class Model:
     def start_operation(self, direction, policy):
         transition = Transition(direction, BUNDLES["1"], BUNDLES["2"])
         nodes = self._list_remaining(transition.target.manifest.release)
+        policy = replace(policy, **self._policy_fields)
         plan = build_plan(transition, nodes, policy, Guarantees(rollback_after_activation=True))
         self.submit(records.OperationStarted(plan, WINDOW_END), ACTOR)
 
     def run_round(self):
         """Decide until nothing changes. Then time passes, and one action may end."""
         for _ in range(100):
+            if self.observed.current_run:
+                review_waits(self.observed.current_run, self.now.unix_s)
             decision = decide(self.state, self.observed, self.now)
             self._check_decision(self, decision)
             self._apply_decision(decision)
@@ -136,7 +149,8 @@ class Model:
                 self.observed.jobs.add_manual_request(request)
             case "set":  # Ends the window, or extends one that has ended.
                 window_end = WINDOW_END if operation.window_end < WINDOW_END else self.now.unix_s
-                self.submit(records.PolicyChanged(draw_policy(generator), window_end), ACTOR)
+                policy = replace(draw_policy(generator), **self._policy_fields)
+                self.submit(records.PolicyChanged(policy, window_end), ACTOR)
             case "other":
                 self._run_rare_command(operation)
 
@@ -172,6 +186,7 @@ class Model:
         if decision.record:
             self.submit(decision.record, decision.actor)
         if observed.current_run:
+            observed.current_run.set_waits(decision.waits)
             if not isinstance(decision.record, records.HostDeferred):
                 observed.current_run.failures.clear()
             for action in decision.discarded:
@@ -233,11 +248,17 @@ class Model:
                 return self._report_nodes(
                     n for n in self.nodes if part in (None, self.nodes[n].role)
                 )
+            case actions.ListHosts():
+                return {}
+            case actions.IssueNotices():
+                window = Interval(self.now.unix_s + 1, WINDOW_END)
+                for name in [name for name in self.nodes if name not in operation.notices]:
+                    self.submit(records.NoticeIssued(name, "scheduled", (), window=window))
             case actions.ListMembers():
                 return self._report_nodes(self.nodes, asks=False)
             case actions.ObserveNodes(nodes=names):
                 return self._report_nodes(names, lists=False)
-            case actions.CheckWave() | actions.CheckChangedNodes():
+            case actions.CheckWave() | actions.CheckChangedNodes() | actions.RecheckHosts():
                 return ()
             case actions.CheckSignals(gate="soak"):
                 return ()
@@ -251,10 +272,13 @@ class Model:
                 return actions.Baseline(b"")
             case actions.CollectEvidence():
                 self._report_harmful_activation()
-                return actions.Evidence(self.now.monotonic_s, {}, self._draw_fault(weight=10))
+                undecided = {("host-0", "loss"): 0} if self._draw_fault(weight=10) else {}
+                return actions.Evidence(self.now.monotonic_s, {}, undecided)
+            case actions.FindReturnedHosts():
+                return tuple(name for name in self.nodes if self.generator.random() < 0.5)
             case actions.FindCordonedHosts():
                 return frozenset(["host-0"])
-            case actions.WaitForGuest():
+            case actions.WaitForGuest() | actions.CheckMigration():
                 return self.generator.random() < 0.5
             case actions.SelectDrain() if self._draw_fault(weight=10):
                 return actions.DrainChoice(blockers=(NO_CAPACITY,))
@@ -262,13 +286,21 @@ class Model:
                 hosts = [
                     name for name in dict(candidates) if self.nodes[name].rack not in full_racks
                 ]
+                hosts = [name for name in hosts if name not in action.blocked_hosts]
                 return actions.DrainChoice(self.generator.choice([*hosts, *hosts, None]))
             case actions.MaintainNode(node):
                 is_superseded = self.state.maintenances[node].operation_id != operation.operation_id
                 result = "abandoned" if is_superseded or self._draw_fault() else "completed"
+                if result == "abandoned" and not is_superseded and self._may_fail_gate(node):
+                    self.submit(records.NodeFailed(node, (PACKET_LOSS,)))
+                    self.submit(records.RetryScheduled(node))
+                    result = "restored"
                 self.submit(records.MaintenanceEnded(node, result))
                 return result
         return True
+
+    def _may_fail_gate(self, node):
+        return self.nodes[node].runs_guests and node not in self.state.operation.retry_counts
 
     def _report_harmful_activation(self):
         if self.is_activation_harmful and "activate" in self.state.operation.soaks.start_times:

@@ -168,5 +168,5 @@ def test_rare_failures_in_few_trials_stay_undecided_until_enough_trials_succeed(
     for elapsed_s in range(100):
         samples = [Sample("canary", LOSS.name, 10, elapsed_s in (10, 30))]
         analyzer.add_interval(Interval(elapsed_s, {"canary": NodeState("host", "canary")}, samples))
-        undecided_s += [elapsed_s] * analyzer.is_undecided()
+        undecided_s += [elapsed_s] * bool(analyzer.list_undecided())
     assert undecided_s == list(range(30, 55))

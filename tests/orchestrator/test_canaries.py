@@ -17,9 +17,10 @@ def set_loss(cloud, loss_ratio, prefix="", release="2"):
 
 
 def list_touched_nodes(cloud, role):
-    return sorted(
-        {r.node for r in cloud.list_records(records.MaintenanceStarted) if r.role == role}
-    )
+    """Without the hosts that were only drained early."""
+    resumed = {item.node for item in cloud.list_records(records.MaintenanceResumed)}
+    starts = (item for item in cloud.list_records(records.MaintenanceStarted) if item.role == role)
+    return sorted({item.node for item in starts if not item.is_early or item.node in resumed})
 
 
 async def wait_for_reversal(cloud):
@@ -123,7 +124,7 @@ async def test_harmful_activation_is_undone_by_the_next_leader():
 
 
 @on_virtual_loop
-async def test_harmful_expansion_is_undone_before_any_node_changes():
+async def test_harmful_expansion_is_undone_after_the_canary_beside_it_is_restored():
     async with Cloud() as cloud:
         await cloud.apply(soak_s=60)
         names = [step.name for step in cloud.get_status().steps if step.name.startswith("expand")]
@@ -131,8 +132,17 @@ async def test_harmful_expansion_is_undone_before_any_node_changes():
         set_loss(cloud, 0.02, "control", release="1")
         await wait_for_reversal(cloud)
         assert cloud.world.converted_row_counts == {}
-        assert cloud.list_records(records.MaintenanceStarted) == []
+        assert {item.node for item in cloud.list_records(records.MaintenanceStarted)} == {
+            "control-0"
+        }
+        ends = cloud.list_records((records.MaintenanceEnded, records.StepUndone))
+        assert ends[1:3] == [
+            records.MaintenanceEnded("control-0", "restored"),
+            records.StepUndone(names[-1]),
+        ]
+        assert cloud.list_records(records.HarmFound)[0].soak == names[-1]
         await finish_without_loss(cloud)
+        assert cloud.list_records(records.StepSoakFinished)[1].step == names[-1]
 
 
 @on_virtual_loop

@@ -6,7 +6,7 @@ import pytest
 
 from hitless.orchestrator.model import records
 from hitless_lab.simulator.loop import run_virtual
-from tests.orchestrator.harness import Cloud
+from tests.orchestrator.harness import Cloud, on_virtual_loop
 
 _PART_COUNT = 4  # So that the tests run in parallel.
 _FLEETS = {
@@ -49,3 +49,22 @@ def test_operation_ends_after_a_crash_at_every_record(kind, part):
     assert record_count > 50
     for sequence in range(2 + part, record_count + 1, _PART_COUNT):  # The first precedes `apply`.
         run_virtual(run_operation(kind, sequence))
+
+
+@on_virtual_loop
+async def test_step_keeps_its_count_of_hosts_under_a_new_leader():
+    def get_completed_count():
+        return next(s.completed_count for s in cloud.get_status().steps if s.name == "role:host")
+
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 7]]}) as cloud:
+        await cloud.apply()
+        await cloud.wait_until(lambda: get_completed_count() >= 5, interval_s=1)
+        previous_leader = cloud.orchestrator
+        cloud.leaders.kill()
+        await cloud.wait_until(
+            lambda: (
+                cloud.orchestrator is not previous_leader and cloud.orchestrator.state.operation
+            ),
+            interval_s=0.001,
+        )
+        assert get_completed_count() >= 5

@@ -23,10 +23,15 @@ ALLOWED_WHILE_BLOCKED = (
     actions.CheckSignals,
     actions.ClearPreferredHosts,
     actions.CollectEvidence,
+    actions.FindCordonedHosts,
+    actions.FindReturnedHosts,
     actions.FollowMigrations,
+    actions.IssueNotices,
     actions.JobAction,
+    actions.ListHosts,
     actions.ListMembers,
     actions.ObserveNodes,
+    actions.ProbeRestoredHost,
     actions.SelectDrain,
     actions.StopEvidence,
     actions.SurveyNodes,
@@ -65,7 +70,7 @@ def check_limits(model, decision):
     start, state = decision.record, model.state
     if not isinstance(start, records.MaintenanceStarted):
         return
-    starts = [start, *(item.start for item in state.maintenances.values())]
+    starts = [start, *(item.start for item in state.maintenances.values() if item.has_slot)]
     if not start.runs_guests:
         assert [item.role for item in starts].count(start.role) == 1
         return
@@ -74,6 +79,9 @@ def check_limits(model, decision):
     racks = [item.rack for item in starts if item.runs_guests]
     assert len(racks) <= policy.max_hosts_in_maintenance
     assert racks.count(start.rack) <= (policy.max_hosts_in_maintenance_per_rack or len(racks))
+    if policy.budgets and type(decision.record) is records.MaintenanceStarted:
+        hosts = {node for node, item in state.maintenances.items() if item.start.runs_guests}
+        assert len(hosts | state.deferred_hosts) < policy.budgets[0].max_unavailable
 
 
 def check_order(model, decision):
@@ -82,7 +90,9 @@ def check_order(model, decision):
     names = [a.subject for a in decision.started if isinstance(a, actions.AdvanceStep)]
     if type(record) is records.MaintenanceStarted:
         names.append(f"role:{record.role}")
-        if record.runs_guests:  # One more than the wave may move guests onto an empty canary.
+        if record.is_early:
+            assert not operation.completed_hosts
+        elif record.runs_guests:  # One more than the wave may move guests onto an empty canary.
             sizes, index = operation.plan.wave_sizes, operation.wave_index
             assert index >= len(sizes) - 1 or len(operation.completed_hosts) < sizes[index + 1]
             assert operation.soak_started_at is None

@@ -3,12 +3,14 @@ import asyncio
 import msgspec
 import pytest
 
-from hitless.cli.upgrade import _build_policy
+from hitless.cli.durations import Window
+from hitless.cli.policy_options import build_policy
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.formats import get_format_version
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.runtime.manual import ManualOperations
+from hitless_lab.simulator.node_api import SimulatedNodeApi
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 
 
@@ -73,8 +75,42 @@ def test_only_a_policy_with_the_option_needs_journal_format_2():
 @pytest.mark.parametrize("options", [{}, {"max_deferred_hosts": 3}])
 @on_virtual_loop
 async def test_option_survives_the_command_line_and_a_policy_change(options):
-    assert await _build_policy(None, options, "upgrade") == Policy(**options)
+    assert await build_policy(None, options, "upgrade") == Policy(**options)
     async with Cloud() as cloud:
         await cloud.apply(**options)
         await cloud.orchestrator.change_policy({"max_hosts_in_maintenance": 2}, actor=ACTOR)
         assert cloud.get_status().policy.max_deferred_hosts == Policy(**options).max_deferred_hosts
+
+
+@on_virtual_loop
+async def test_resume_keeps_a_chosen_window_of_the_default_length():
+    policy = await build_policy(None, {"window": Window(8 * 3600)}, "upgrade")
+    async with Cloud() as cloud:
+        await cloud.apply(**msgspec.structs.asdict(policy))
+        await cloud.orchestrator.pause(actor=ACTOR)
+        window_end = cloud.get_status().window_end
+        await asyncio.sleep(3600)
+        await cloud.resume()
+        assert cloud.get_status().window_end == window_end
+
+
+@on_virtual_loop
+async def test_readmitted_host_that_is_slow_to_answer_does_not_hold_a_soak(monkeypatch):
+    async with Cloud() as cloud:
+        await cloud.apply(soak_s=60)
+        await cloud.wait_for_soak("wave:1")
+        [canary], slow_host = cloud.list_changed_hosts(), cloud.hosts[-1]
+        assert canary != slow_host
+        get_status, may_answer = SimulatedNodeApi.get_status, asyncio.Event()
+
+        async def get_late_status(self, node):
+            if node == slow_host:
+                await may_answer.wait()
+            return await get_status(self, node)
+
+        monkeypatch.setattr(SimulatedNodeApi, "get_status", get_late_status)
+        for is_deferred in (True, False):
+            await ManualOperations(cloud.orchestrator)._set_deferred(slow_host, is_deferred, ACTOR)
+        await cloud.wait_until(lambda: cloud.list_records(records.SoakFinished), 200, 1)
+        may_answer.set()
+        await cloud.wait_for_state("ready_to_finalize")

@@ -48,7 +48,7 @@ async def test_upgrade_rollback_and_second_upgrade_never_pause(options):
 async def test_waves_soak_and_start_with_the_chosen_canaries():
     async with Cloud(host_count=20) as cloud:
         canaries = (cloud.hosts[13], cloud.hosts[7])
-        await cloud.apply(soak_s=300, canary_hosts=canaries)
+        await cloud.apply(soak_s=300, canary_hosts=canaries, wave_ratios=(0.25, 0.5), ramp_s=0)
         await cloud.wait_for_soak("wave:1")
         await asyncio.sleep(200)
         assert set(cloud.list_changed_hosts()) == set(canaries)
@@ -58,7 +58,7 @@ async def test_waves_soak_and_start_with_the_chosen_canaries():
         await asyncio.sleep(30)
         assert len(cloud.list_changed_hosts()) == 5
         assert (await cloud.wait_for_state("ready_to_finalize")).soak_s == pytest.approx(
-            30 + 6 * 300, abs=5
+            30 + 5 * 300, abs=5
         )
 
 
@@ -142,16 +142,16 @@ async def test_straggler_holds_the_cap_and_the_pause_ends_by_itself(component):
 
 @on_virtual_loop
 async def test_host_that_is_cut_off_during_a_slow_cordon_does_not_hold_its_slot(monkeypatch):
-    cordon, cut_off_hosts = SimulatedDriver.cordon, []
+    exchange, cut_off_hosts = SimulatedDriver.exchange_cordons, []
 
-    async def cordon_slowly(driver, node, owner):
-        if node in cloud.hosts and not cut_off_hosts:
-            cut_off_hosts.append(node)
+    async def cordon_slowly(driver, released, added, owner):
+        if added and not cut_off_hosts:
+            cut_off_hosts.extend(added)
             await asyncio.sleep(5)
-            cloud.stop_component(node, "node_agent")
-        await cordon(driver, node, owner)
+            cloud.stop_component(added[0], "node_agent")
+        return await exchange(driver, released, added, owner)
 
-    monkeypatch.setattr(SimulatedDriver, "cordon", cordon_slowly)
+    monkeypatch.setattr(SimulatedDriver, "exchange_cordons", cordon_slowly)
     async with Cloud() as cloud:
         await cloud.apply()
         await asyncio.sleep(120)
@@ -293,6 +293,7 @@ async def test_added_and_reverted_hosts_are_upgraded_before_activation():
         assert cloud.list_pause_reasons() == set()
 
 
+@pytest.mark.timeout(1800)  # Its nine simulated hours take a minute of CPU time.
 @on_virtual_loop
 async def test_finalize_repeats_the_preflight():
     async with Cloud() as cloud:
@@ -410,7 +411,8 @@ async def test_hooks_surround_each_host_and_a_failed_check_restores_it():
             ("after_host", first, "2"),
         ]
         assert list_blockers(cloud.get_status()) == [("step_failed", cloud.hosts[1])]
-        assert cloud.list_changed_hosts() == [first]
+        assert calls.count(("before_host", cloud.hosts[1], "1")) == 2  # Its retry has failed too.
+        assert cloud.list_changed_hosts("1") == [cloud.hosts[1]]
 
 
 @on_virtual_loop

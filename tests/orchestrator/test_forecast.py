@@ -1,6 +1,12 @@
-import pytest
+import asyncio
+import itertools
 
-from hitless.orchestrator.planning.forecast import compute_forecast
+import pytest
+from msgspec.structs import replace
+
+from hitless.orchestrator.model.timing import Measurement
+from hitless.orchestrator.planning.forecast import ForecastInputs, compute_forecast
+from hitless.server.leadership.forecast_process import compute_forecast_in_process
 from hitless_lab.layout import expand_scenario
 from hitless_lab.simulator.loop import run_virtual
 from hitless_lab.simulator.run import Simulation
@@ -13,13 +19,17 @@ def build_fleet(limit, window_s=28800, **tables):
     return build_scenario(30, upgrade=upgrade, **{"guests": {"sizes": sizes}} | tables)
 
 
-def forecast_scenario(scenario):
-    async def create_forecast():
+def build_inputs(scenario):
+    async def create_inputs():
         simulation = Simulation(scenario, expand_scenario(scenario))
         plan = await simulation.leaders.call(lambda item: item.create_plan("2", simulation.policy))
-        return compute_forecast(plan, simulation.world.ledger.hosts)
+        return ForecastInputs(plan, simulation.world.ledger.hosts)
 
-    return run_virtual(create_forecast())
+    return run_virtual(create_inputs())
+
+
+def forecast_scenario(scenario):
+    return compute_forecast(build_inputs(scenario))
 
 
 @pytest.mark.parametrize("limit", [1, 3, 30])
@@ -65,3 +75,40 @@ def test_names_what_will_block():
 @pytest.mark.parametrize(("limit", "expected_pool"), [(1, ""), (30, "general")])
 def test_names_the_pool_whose_memory_limits_the_makespan(limit, expected_pool):
     assert forecast_scenario(build_fleet(limit)).limiting_pool == expected_pool
+
+
+@pytest.mark.parametrize("rack_sizes", [[3] * 10, [15, 3, 3, 3, 3, 3]])
+def test_follows_the_rack_limit(rack_sizes):
+    racks = [{"count": 1, "host_count": size} for size in rack_sizes]
+    scenario = build_fleet(4, fleet={"racks": racks})
+    upgrade = replace(scenario.upgrade, max_hosts_in_maintenance_per_rack=1, soak_s=0)
+    scenario = replace(scenario, upgrade=upgrade)
+    forecast, (_, report) = forecast_scenario(scenario), run_passing_simulation(scenario)
+    assert forecast.duration_s == pytest.approx(report.makespan_s, rel=0.1)
+
+
+def test_extrapolates_a_dry_run_that_is_overdue():
+    inputs = build_inputs(build_fleet(2))
+    whole = compute_forecast(inputs)
+    partial = compute_forecast(inputs, itertools.count(step=6).__next__)
+    assert (whole.is_extrapolated, partial.is_extrapolated) == (False, True)
+    assert partial.duration_s == pytest.approx(whole.duration_s, rel=0.2)
+
+
+def test_measured_hosts_correct_reboots_and_migrations():
+    inputs = build_inputs(build_fleet(1))
+    name, rate = "host-0", inputs.hosts["host-0"].migration_mib_per_s
+
+    def compute_duration_s(fixed_s, migration_s):
+        measurement = Measurement(name, "host", "reboot", fixed_s, migration_s, 100 * rate, 1)
+        forecast = compute_forecast(replace(inputs, measurements=(measurement,)))
+        return forecast.duration_s
+
+    copying_s = compute_duration_s(10, 200) - compute_duration_s(10, 100)
+    assert copying_s == pytest.approx(compute_forecast(inputs).migrated_mib / rate, rel=0.5)
+    assert compute_duration_s(20, 100) - compute_duration_s(10, 100) == pytest.approx(300, rel=0.05)
+
+
+def test_process_returns_the_same_forecast():
+    inputs = replace(build_inputs(build_fleet(3)), needs_smallest_limit=False)
+    assert asyncio.run(compute_forecast_in_process(inputs)) == compute_forecast(inputs)

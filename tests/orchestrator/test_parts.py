@@ -172,6 +172,15 @@ async def test_each_component_changes_on_all_nodes_before_the_next():
         assert cloud.router.changes == list_changes(ORDER, "2") + list_changes(ORDER[::-1], "1")
 
 
+async def test_each_step_changes_the_nodes_in_the_order_of_the_plan():
+    async with start_cloud() as cloud, cloud.run_leader() as leader:
+        await leader.apply("2", POLICY, actor=ACTOR)
+        await wait_for_state(leader, "ready_to_finalize")
+    entries = (entry.record for entry in cloud.journal.entries)
+    nodes = [item.node for item in entries if isinstance(item, records.MaintenanceStarted)]
+    assert nodes == [*NODES] * len(ORDER)
+
+
 async def test_components_of_a_group_change_in_one_maintenance():
     groups = {"first": ORDER[:2]}
     async with (

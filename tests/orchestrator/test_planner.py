@@ -79,8 +79,10 @@ def test_rollback_steps_reverse_the_order(manifest):
 
 
 def test_wave_sizes():
-    assert compute_wave_sizes(400, Policy()) == (1, 20, 100, 200, 400)
-    assert compute_wave_sizes(10, Policy(canary_hosts=("a", "b", "c", "d"))) == (4, 5, 10)
+    assert compute_wave_sizes(400, Policy()) == (1, 400)
+    assert compute_wave_sizes(400, Policy(wave_ratios=(0.05, 0.5))) == (1, 20, 200, 400)
+    policy = Policy(canary_hosts=("a", "b", "c", "d"), wave_ratios=(0.05, 0.25, 0.5))
+    assert compute_wave_sizes(10, policy) == (4, 5, 10)
     assert compute_wave_sizes(1, Policy()) == (1,)
     assert compute_wave_sizes(0, Policy()) == ()
 

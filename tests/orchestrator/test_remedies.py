@@ -485,3 +485,17 @@ async def test_remedies_name_a_window_once_a_resume_needs_one():
         assert cloud.get_status().blockers[0].remedy == "Run `hitless resume`."
         await asyncio.sleep(61)
         assert cloud.get_status().blockers[0].remedy == "Run `hitless resume --window DURATION`."
+
+
+@on_virtual_loop
+async def test_operator_can_drain_a_deferred_host():
+    async with Cloud() as cloud:
+        host = cloud.hosts[3]
+        cloud.world.network.set_capacity(host, 5)  # Each migration outlasts a poll.
+        await get_manual(cloud).defer_host(host, deferred=True, actor=ACTOR)
+        async with asyncio.timeout(600):
+            await get_manual(cloud).drain_host(host, actor=ACTOR)
+        assert cloud.world.ledger.hosts[host].guests == ()
+        assert {item.state for item in cloud.list_records(records.MigrationFinished)} == {
+            "completed"
+        }

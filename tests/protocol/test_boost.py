@@ -15,9 +15,12 @@ async def test_boost_ends_while_the_event_loop_is_blocked(monkeypatch):
     boost_for_switch()
     if not os.sched_getparam(0).sched_priority:
         pytest.skip("needs real-time scheduling")
-    deadline = time.thread_time() + 3 * MAX_BOOST_CPU_S
-    while time.thread_time() < deadline:
+    cpu_s, previous_time = 0, time.thread_time()
+    while cpu_s < 3 * MAX_BOOST_CPU_S:
         sum(range(1000))
+        # `thread_time` can include a stall of the virtual CPU. The limit's timer counts ticks.
+        cpu_s += min((current_time := time.thread_time()) - previous_time, 0.001)
+        previous_time = current_time
     priority = os.sched_getparam(0).sched_priority
     scheduling.end_boost()
     assert priority == 0

@@ -82,7 +82,7 @@ def order_components(names, boundary="activate", **role):
 @pytest.mark.parametrize(
     ("change", "expected_message"),
     [
-        ({"format_version": 3}, "format_version"),
+        ({"format_version": 4}, "format_version"),
         ({"cloud_format_version": 2}, "cloud_format_version needs format_version = 2"),
         ({"format_version": 2, "cloud_format_version": 0}, "cloud_format_version"),
         ({"colour": "red"}, "unknown field `colour`"),

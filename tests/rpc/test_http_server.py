@@ -7,6 +7,9 @@ from starlette.responses import Response, StreamingResponse
 from hitless.node.certificates import issuance as certificates
 from hitless.rpc import http_connection, http_server
 from hitless.rpc.tls import create_context
+from tests.rpc.test_peer import build_context
+
+pytestmark = pytest.mark.usefixtures("stall_free_clock")
 
 
 async def test_connection_over_the_limit_evicts_the_oldest_one_that_is_not_served(
@@ -99,6 +102,29 @@ async def test_request_before_a_pipelined_one_learns_of_the_disconnect(tmp_path)
     await reader.read(1)
     writer.transport.abort()
     await asyncio.wait_for(has_ended.wait(), 20)
+    server.close()
+
+
+async def test_request_before_a_pipelined_one_may_send_after_the_disconnect(tmp_path):
+    """A stream's next chunk can be due in the iteration of the event loop that detects it."""
+    results = asyncio.Queue()
+
+    async def respond(scope, receive, send):
+        await send({"type": "http.response.start", "status": 200})
+        while (await receive())["type"] != "http.disconnect":
+            pass
+        sending = send({"type": "http.response.body", "body": b"\n", "more_body": True})
+        results.put_nowait(await asyncio.gather(sending, return_exceptions=True))
+
+    server = http_server.HttpServer(respond, build_context(tmp_path, "server", server_side=True))
+    listener = socket.create_server(("127.0.0.1", 0))
+    address, context = listener.getsockname(), build_context(tmp_path, "client")
+    server.start(listener)
+    reader, writer = await asyncio.open_connection(*address, ssl=context, server_hostname="server")
+    writer.write(b"GET / HTTP/1.1\r\nHost: server\r\n\r\n" * 2)
+    await reader.read(1)
+    writer.transport.abort()
+    assert await asyncio.wait_for(results.get(), 20) == [None]
     server.close()
 
 

@@ -1,7 +1,11 @@
 import asyncio
+import contextlib
+import functools
+import gc
 import random
 import socket
 import ssl
+import sys
 from contextlib import ExitStack
 
 import pytest
@@ -12,6 +16,7 @@ from hitless.rpc.acceptor import HANDSHAKES_PER_ITERATION
 from hitless.rpc.peer import (
     MAX_CONCURRENT_REQUESTS,
     MAX_FRAME_BYTES,
+    Peer,
     RemoteError,
     connect_tls,
     serve,
@@ -38,7 +43,7 @@ async def handle_frame(peer, frame):
 
 
 @pytest.fixture
-async def address(tmp_path):
+async def address(tmp_path, stall_free_clock):
     with socket.create_server(("127.0.0.1", 0)) as listening_socket:
         context = build_context(tmp_path, "server", server_side=True)
         listener = await serve(listening_socket, handle_frame, context)
@@ -209,3 +214,43 @@ def test_large_frame_is_written_in_chunks_until_a_write_fails(
     monkeypatch.setattr(ssl.SSLObject, "write", record_write)
     run_loop(send_frames())
     assert not [record for record in caplog.records if record.levelname == "ERROR"]
+
+
+async def test_reply_is_freed_without_a_garbage_collection(address, tmp_path):
+    peer = await connect_tls(address, "server", build_context(tmp_path, "client"))
+    gc.disable()
+    try:
+        reply = await peer.call("echo", bytes(1000), timeout_s=30)
+        await asyncio.sleep(0)  # The callback that has resumed this task refers to the future.
+        reference_count = sys.getrefcount(reply)
+    finally:
+        gc.enable()
+        peer.close()
+    assert reference_count == 2  # `reply`, and the argument.
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
+@pytest.mark.parametrize("iteration_count", range(6))
+def test_closed_listener_serves_no_connection_that_it_was_accepting(tmp_path, run, iteration_count):
+    """The socket stays open, as in a descriptor store, and a successor accepts on it."""
+
+    async def get_answering_name():
+        async def answer_as(name, _peer, _frame):
+            return name
+
+        path = str(tmp_path / "socket")
+        with socket.create_server(path, family=socket.AF_UNIX) as listening_socket:
+            listener = await serve(listening_socket, functools.partial(answer_as, b"old"), None)
+            (connection := socket.socket(socket.AF_UNIX)).connect(path)
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            listener.close()
+            successor = await serve(listening_socket, functools.partial(answer_as, b"new"), None)
+            _, peer = await asyncio.get_running_loop().create_unix_connection(Peer, sock=connection)
+            gc.collect()  # Closes a socket for which asyncio had not created a transport yet.
+            with contextlib.closing(successor), contextlib.closing(peer):
+                with contextlib.suppress(ConnectionError):
+                    return await peer.call("name", b"", timeout_s=30)
+                return None
+
+    assert run(get_answering_name()) in (b"new", None)

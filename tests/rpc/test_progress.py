@@ -1,7 +1,6 @@
 """A call's timeout measures the time without progress."""
 
 import asyncio
-import time
 
 import pytest
 import uvloop
@@ -19,25 +18,32 @@ async def link(address):  # noqa: F811
         yield link
 
 
-@pytest.mark.parametrize("loop_module", [asyncio, uvloop])
-async def test_slow_request_and_reply_extend_each_call_behind_them(link, tmp_path, loop_module):
-    async def call_twice():
-        peer = await connect_tls(link.address, "server", build_context(tmp_path, "client"))
-        calls = (peer.call("echo", body, timeout_s=TIMEOUT_S) for body in (BODY, b""))
-        assert await asyncio.gather(*calls) == [b"client" + BODY, b"client"]
-        peer.close()
+async def call_twice(link, directory, timeout_s):
+    peer = await connect_tls(link.address, "server", build_context(directory, "client"))
+    calls = (peer.call("echo", body, timeout_s=timeout_s) for body in (BODY, b""))
+    assert await asyncio.gather(*calls) == [b"client" + BODY, b"client"]
+    peer.close()
 
-    await asyncio.to_thread(loop_module.run, call_twice())
+
+async def test_slow_request_and_reply_extend_each_call_behind_them(link, tmp_path):
+    await call_twice(link, tmp_path, TIMEOUT_S)
+
+
+async def test_slow_request_and_reply_extend_each_call_on_uvloop(link, tmp_path):
+    """uvloop's clock counts stalls, so the transfer and the timeout are both four times as long."""
+    link.bytes_per_s /= 4
+    await asyncio.to_thread(uvloop.run, call_twice(link, tmp_path, 4 * TIMEOUT_S))
 
 
 @pytest.mark.parametrize("stop_after_s", [0.7, 3], ids=["request", "reply"])
 async def test_transfer_that_stops_times_out(link, tmp_path, stop_after_s):
     peer = await connect_tls(link.address, "server", build_context(tmp_path, "client"))
-    asyncio.get_running_loop().call_later(stop_after_s, link.is_open.clear)
-    started_at = time.monotonic()
+    loop = asyncio.get_running_loop()
+    loop.call_later(stop_after_s, link.is_open.clear)
+    started_at = loop.time()
     with pytest.raises(TimeoutError):
         await peer.call("echo", BODY, timeout_s=TIMEOUT_S)
-    assert time.monotonic() - started_at < stop_after_s + TIMEOUT_S + 2
+    assert loop.time() - started_at < stop_after_s + TIMEOUT_S + 2
     peer.close()
 
 

@@ -1,9 +1,13 @@
+import time
 from unittest.mock import AsyncMock
 
 import pytest
 
 from hitless.node.certificates.issuance import create_release_keys
 from hitless.orchestrator.model.errors import RefusedError
+from hitless.orchestrator.model.hooks import RetryLater
+from hitless.orchestrator.model.records import MaintenanceStarted
+from hitless.orchestrator.model.state import JournalState, Maintenance
 from hitless.protocol.bundle import pack_bundle
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.config import Hook
@@ -56,3 +60,23 @@ async def test_each_hook_needs_a_confirmed_epoch(tmp_path):
     with pytest.raises(StaleEpochError):
         await CommandHooks([hook, hook], confirm_epoch).run("before_host", "a", "2")
     assert (tmp_path / "epochs").read_text() == "7\n"
+
+
+async def test_only_a_before_host_hook_can_answer_later_and_each_gets_the_guests():
+    command = ("sh", "-c", 'echo "$HITLESS_GUESTS" | tr "\\n" +; exit 75')
+    start = MaintenanceStarted("a", "host", "reboot")
+    state = JournalState(maintenances={"a": Maintenance(start, 1, 0, b"", guest_ids=("g 1", "g2"))})
+    hooks = CommandHooks(
+        [
+            Hook("ask", "before_host", command, retry_delay_s=900),
+            Hook("log", "after_host", command),
+        ],
+        AsyncMock(return_value=1),
+        lambda: state,
+    )
+    earliest = time.time() + 900
+    [later] = await hooks.run("before_host", "a", "2")
+    assert earliest <= later.retry_time <= time.time() + 900
+    assert later.detail.endswith("g 1+g2+")
+    [failure] = await hooks.run("after_host", "a", "2")
+    assert not isinstance(failure, RetryLater)

@@ -13,6 +13,8 @@ from hitless.node.certificates.issuance import create_authority, issue_certifica
 from hitless.server.config import ClientConfig
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.usefixtures("stall_free_clock")
+
 
 class ScriptedServer:
     def __init__(self, name):

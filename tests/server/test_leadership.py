@@ -94,6 +94,7 @@ async def test_takeover_needs_no_new_connection_and_no_old_entry(
     await wait_for_replay(standby, 2)
     count_sql = "SELECT count(*) >= 5 FROM pg_stat_activity WHERE datname = $1"
     await wait_until(lambda: predecessor.database.fetch_value(count_sql, cloud_config.name))
+    await predecessor.database.warm_up()  # The UPDATE below can overlap with a renewal.
     for config in (database_config, cloud_config):
         postgres_server.run_sql(f"ALTER DATABASE {config.name} ALLOW_CONNECTIONS false")
     await predecessor.database.execute("UPDATE journal SET entry = 'invalid' WHERE sequence = 1")

@@ -154,7 +154,13 @@ async def test_every_route_needs_a_token_and_commands_need_an_operator(lab):
                 ):
                     forbidden.add(path)
     changing = {path for path, operations in paths.items() if operations.keys() != {"get"}}
-    assert changing - forbidden == {"/v1/check", "/v1/plan", "/v1/rollback/plan"}
+    assert changing - forbidden == {
+        "/v1/check",
+        "/v1/plan",
+        "/v1/rollback/plan",
+        "/v1/dashboard/plan",
+        "/v1/dashboard/reports/{operation_id}",
+    }
 
 
 async def test_size_and_rate_are_limited(lab):

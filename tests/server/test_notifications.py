@@ -11,9 +11,15 @@ from hitless.database.client import Database
 from hitless.node.certificates.issuance import create_authority, issue_certificate, write_credential
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.periods import Interval
+from hitless.protocol.escaping import encode_json
 from hitless.rpc.tls import create_anonymous_context, create_https_context
 from hitless.server.config import Webhook
-from hitless.server.monitoring.notifications import WebhookSender, _describe_tls_cause
+from hitless.server.monitoring.notifications import (
+    WebhookSender,
+    _describe_tls_cause,
+    build_notification,
+)
 from hitless.server.storage.store import JournalStore
 from tests.support.waiting import wait_until
 
@@ -109,3 +115,20 @@ async def test_delivery_that_outlasts_a_restore_hides_no_later_event(database_co
     await wait_until(lambda: delivered == ["resumed", "finalized"], timeout_s=30)
     task.cancel()
     await database.close()
+
+
+def test_a_host_s_event_names_its_guests_and_its_window():
+    notice = records.NoticeIssued("host-1", "scheduled", ("g1", "g2"), Interval(3600, 7200))
+    assert json.loads(encode_json(build_notification(records.Entry(7, 60, 1, notice)))) == {
+        "id": 7,
+        "event": "host_scheduled",
+        "time": 60,
+        "text": "notice_issued node=host-1 event=scheduled guest_ids=g1,g2"
+        " window=1970-01-01 01:00:00 UTC to 1970-01-01 02:00:00 UTC",
+        "actor": "",
+        "blockers": [],
+        "host": "host-1",
+        "guest_ids": ["g1", "g2"],
+        "window": {"start": 3600, "end": 7200},
+        "result": None,
+    }

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hitless.server.leadership.signals import ConfiguredSignals
 from hitless.server.signal_config import PrometheusConfig, SignalConfig
+from tests.support.postgres import find_free_port
 
 PASSWORD_HASH = (
     "$2b$04$QzFbyj.hryosL5dqo4DRCuHGbyZlHjFe9hZ.TWkz1Ppl4JoYHlX1G"  # bcrypt of "secret".
@@ -40,8 +41,7 @@ def prometheus(tmp_path_factory):
     for name, content in FILES.items():
         (directory / name).write_text(content)
     subprocess.run(CERTIFICATE_COMMAND.split(), cwd=directory, check=True, capture_output=True)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
+    address = f"127.0.0.1:{find_free_port()}"
     certificate, key, password = (str(directory / n) for n in ("tls.pem", "tls.key", "password"))
     config = PrometheusConfig(
         f"https://{address}",
@@ -98,7 +98,7 @@ def test_only_evidence_passes(prometheus, fields, expected_detail):
 )
 def test_failed_connection_is_no_pass(prometheus, changes, expected_detail):
     config = replace(prometheus, **changes)
-    assert expected_detail in find_failure(config, alert="Inactive", timeout_s=2)
+    assert expected_detail in find_failure(config, alert="Inactive")
 
 
 @pytest.mark.parametrize(

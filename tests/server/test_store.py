@@ -53,7 +53,7 @@ async def test_no_append_of_the_old_leader_lands_after_a_takeover(store):
             await old.append(create_entries(sequence))
 
     appending = asyncio.create_task(append_until_superseded())
-    await asyncio.sleep(0.1)
+    await wait_until(lambda: store.read_page(10))
     new = PostgresJournal(store, await store.take_lease(await store.get_lease(), "b"))
     seen = await new.read()
     with pytest.raises(StaleEpochError):

@@ -50,6 +50,7 @@ async def upload(tmp_path):
     server.close()
 
 
+@pytest.mark.usefixtures("stall_free_clock")
 async def test_upload_may_outlast_the_timeout_while_it_advances(upload, monkeypatch):
     monkeypatch.setattr(routing, "UPLOAD_IDLE_TIMEOUT_S", 1.5)
     assert await upload(0.5) == "x" * 500

@@ -6,6 +6,7 @@ import shutil
 
 from playwright.async_api import async_playwright, expect
 
+TIMEOUT_MS = 120_000  # One expectation can span a whole upgrade.
 _FLAGS = ["--disable-background-networking", "--disable-component-update", "--disable-quic"]
 
 
@@ -19,7 +20,8 @@ async def open_page(url, **options):
         page = await browser.new_page(ignore_https_errors=True, **options)
         errors = []
         page.on("pageerror", errors.append)
-        expect.set_options(timeout=30_000)
+        page.set_default_timeout(TIMEOUT_MS)
+        expect.set_options(timeout=TIMEOUT_MS)
         await page.goto(url)
         try:
             yield page

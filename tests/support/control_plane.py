@@ -52,8 +52,8 @@ async def change_cordon(connection, *fields):
     changes = [cordons.CordonChange(*fields)]
     sql = "SELECT role = 'host' FROM nodes WHERE name = $1"
     is_host = await connection.fetchval(sql, changes[0].node)
-    await connection.execute(cordons.format_cordon_locks(changes, are_hosts=is_host))
-    await cordons.set_cordons(connection, changes, are_hosts=is_host)
+    await connection.execute(cordons.format_cordon_changes(changes, are_hosts=is_host))
+    cordons.notify_at_commit(connection, changes, are_hosts=is_host)
 
 
 async def cordon_node(connection, node, owner):
@@ -200,7 +200,7 @@ class ControlPlane:
         return await HostRevisions(self.database).list_hosts(known_revisions)
 
     async def run_operation(self, operation, *arguments, **keywords):
-        async with self.database.transaction() as connection:
+        async with self.database.transaction(timeout_s=30) as connection:
             return await operation(connection, *arguments, **keywords)
 
     def issue_certificate(self, name, role):

@@ -1,4 +1,4 @@
-"""Marks for the tests of open bugs. Each has a line in the README's known issues."""
+"""Marks for the tests of open bugs. Each has a row in docs/known-issues.md."""
 
 import contextlib
 

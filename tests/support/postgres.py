@@ -73,7 +73,10 @@ class PostgresServer:
     def change_settings(self, **settings):
         for name, value in settings.items():
             self.run_sql(f"ALTER SYSTEM SET {name} = '{value}'")
-        self.run_sql("SELECT pg_reload_conf(), pg_sleep(0.3)")
+        self.run_sql("SELECT pg_reload_conf()")
+        # The postmaster signals every process before it accepts another connection. The
+        # checkpointer, which turns synchronous replication on and off, reloads before a checkpoint.
+        self.run_sql("CHECKPOINT")
 
     def start(self):
         options = f"-p {self.port} -k '' -h 127.0.0.1 -c fsync=off -c max_connections=300"

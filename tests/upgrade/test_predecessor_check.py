@@ -6,6 +6,7 @@ from hitless.protocol.bundle import open_bundle
 from hitless_cloud.driver.bundle_checks import find_predecessor_problems
 from hitless_lab.launcher.released import build_released_bundles
 from tests.control.conftest import create_cloud, create_driver  # noqa: F401
+from tests.support.database_timeouts import long_database_timeouts  # noqa: F401
 from tests.support.releases import KEYS, create_bundle
 from tests.upgrade.released import COMMIT
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import importlib.metadata
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -11,11 +12,14 @@ from unittest import mock
 
 import pytest
 
+from hitless.database.client import Database
 from hitless.node.certificates.issuance import create_release_keys
 from hitless.orchestrator.model.records import ActionFinished, MigrationFinished, SoakStarted
 from hitless.protocol.bundle import open_bundle
 from hitless_cloud.releases.build import CODE_ARCHIVE, collect_bundle_files
 from hitless_lab.description import LabError
+from hitless_lab.faults.database_roles import DatabaseRoles
+from hitless_lab.faults.targets import ProcessHandles
 from hitless_lab.launcher import database, installations, lifecycle
 from hitless_lab.launcher.commands import run_program
 from hitless_lab.launcher.credentials import load_credentials
@@ -129,9 +133,35 @@ async def assert_handoff_and_migration(lab, operation):
     assert any(isinstance(r, ActionFinished) and r.handoff_pause_ms for r in records)
 
 
+async def wait_for_cloud_version(lab):
+    """A new leader's status has none until it has read the database."""
+
+    async def get_version():
+        return (await lab.client.get_status()).version
+
+    return await wait_until(get_version, 30)
+
+
+async def kill_database_primary(lab):
+    """Return once the database commits again, and the leader reads it."""
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback((client := Database(lab.description.database)).close)
+        roles = DatabaseRoles(lab.description, client)
+        node = await roles.find_primary()
+        processes = [item for item in list_node_processes(node) if item.component == "postgres"]
+        assert processes
+        with (
+            lab.declare_fault([node], "database"),
+            contextlib.closing(ProcessHandles(node, processes)) as handles,
+        ):
+            handles.send_signal(signal.SIGKILL)
+        await roles.find_primary()
+    await wait_for_cloud_version(lab)
+
+
 async def replace_daemons_by_hand(lab, node, version=VERSION):
     """Run `hitless self replace` of `version` on `node`. No service may restart."""
-    cap = (await lab.client.get_status()).version.cap  # Idle successors may end.
+    cap = (await wait_for_cloud_version(lab)).cap  # Idle successors may end.
     services = {item for item in list_node_processes(node) if item.release == cap}
     namespaces = (
         f"--{option}={node.init_directory}/ns/{name}"
@@ -176,7 +206,9 @@ async def test_daemons_and_then_the_cloud_are_upgraded_rolled_back_and_finalized
 async def test_operation_that_the_released_daemons_paused_is_taken_over(tmp_path):
     upgrade = {"releases": [released.RELEASE - 1, released.RELEASE]}
     pauses = [{"reason": "operator_hold"}]
-    async with observe_released_lab(tmp_path, upgrade, required_pauses=pauses) as lab:
+    # As in scenarios/database. Outside the database's outage, the checker requires 99%.
+    expected = {"required_pauses": pauses, "min_first_attempt_success_ratio": 0.5}
+    async with observe_released_lab(tmp_path, upgrade, **expected) as lab:
         lab.observation.record_operation("upgrade", released.RELEASE)
         await pause_after_record(lab, released.RELEASE, "0s", MigrationFinished)
         lab.python_path = ""
@@ -188,6 +220,8 @@ async def test_operation_that_the_released_daemons_paused_is_taken_over(tmp_path
             for node in control_nodes:
                 await replace_daemons_by_hand(lab, node, version)
             assert (await lab.client.get_status()).state == "paused"
+        # The services and the other daemons are the released ones.
+        await kill_database_primary(lab)
         await asyncio.gather(*(replace_daemons_by_hand(lab, node) for node in others))
         assert get_versions(lab) == {VERSION}
         await resume_until_ready(lab)

@@ -20,6 +20,16 @@ def test_node_agent_and_hypervisor_are_killed_together(tmp_path):
         for event in ("upgrade_started", "contract_ready")
         for component in ("node_agent", "hypervisor")
     ]
-    path = write_scenario(tmp_path, "released-upgrade", upgrade=UPGRADE_TABLE, faults=faults)
+    # Three handoffs have no fault, so one delay of a prober leaves the run with evidence.
+    fleet = {"host_count": 6, "host_classes": [{"count": 6, "memory_mib": 48}]}
+    guests = {"sizes": [{"memory_mib": 4, "count": 24}]}
+    path = write_scenario(
+        tmp_path,
+        "released-upgrade",
+        upgrade=UPGRADE_TABLE,
+        fleet=fleet,
+        guests=guests,
+        faults=faults,
+    )
     report = run_scenario_file(path, tmp_path)
     assert [fault["fired"] for fault in report["faults"]] == [True] * 4

@@ -5,6 +5,7 @@ import pytest
 from hitless.protocol.node_api import UnknownMethodError
 from tests.drivers.conftest import first_manifest_keys, fleet  # noqa: F401
 from tests.drivers.test_static_recovery import count_step_runs, read_header, server  # noqa: F401
+from tests.support.database_timeouts import long_database_timeouts  # noqa: F401
 from tests.support.waiting import wait_until
 from tests.upgrade.released import extract_commit
 

@@ -8,6 +8,8 @@ from tests.hypervisor.load import check_forwarding_without_hypervisor, is_forwar
 from tests.support.waiting import wait_until
 from tests.upgrade.test_released_hypervisor import use_released_bundle
 
+pytestmark = pytest.mark.timed  # Each switch is a handoff, which has 80 ms.
+
 CRASH_IN_EXPORT = "local_runtime.LocalRuntime.export_state"
 CRASH_AFTER_RESUME = "migration.protocol.engine.MigrationEngine.resume"
 

@@ -8,9 +8,9 @@ import asyncio
 import functools
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import httpx
 import msgspec
@@ -23,6 +23,7 @@ from hitless.orchestrator.model.records import Entry, Event, Heartbeat
 from hitless.orchestrator.model.status import HostStatus, ReleaseStatus, Status
 from hitless.placement.model import Host
 from hitless.protocol.installation import InstallationStatus
+from hitless.protocol.logs import LogReply
 from hitless.protocol.node_api import NodeStatus
 from hitless.rpc.tasks import TaskSet
 from hitless.rpc.tls import name_files_in_errors
@@ -34,6 +35,8 @@ from hitless.server.api.messages import (
     ErrorCode,
     ErrorReply,
     HostAction,
+    HostsRequest,
+    LabelsRequest,
     LeaderReply,
     PauseRequest,
     PolicyChange,
@@ -42,6 +45,7 @@ from hitless.server.api.messages import (
     RemoveHostRequest,
     RemoveUploadReply,
     RollbackRequest,
+    UsersReply,
 )
 from hitless.server.config import ClientConfig
 
@@ -49,6 +53,7 @@ T = TypeVar("T")
 _FIRST_REPORT_S = 5.0  # Longer than a takeover or a failover, which need no explanation.
 _RETRY_INTERVAL_S = 0.2
 _RESPONSE_TIMEOUT_S = 3.0  # Of requests that a server answers from memory, and of an idle feed.
+_USERS_TIMEOUT_S = 15.0  # That request is not repeated.
 _TRANSPORT_ERRORS = (httpx.TransportError, ssl.SSLError, ConnectionError)
 
 
@@ -162,8 +167,19 @@ class OperatorClient:
     async def finalize(self, observed: Status | None = None) -> Status:
         return await self.request("POST", "/v1/finalize", Status, None, observed)
 
-    async def list_hosts(self) -> list[HostStatus]:
-        return await self.request("GET", "/v1/hosts", list[HostStatus])
+    async def list_hosts(self, selector: str = "") -> list[HostStatus]:
+        path = f"/v1/hosts?{urlencode({'selector': selector})}" if selector else "/v1/hosts"
+        hosts = await self.request("GET", path, list[HostStatus])
+        if selector and not all(host.labels for host in hosts):  # It has ignored the parameter.
+            raise ApiError(ErrorReply("refused", "the server's version has no selectors"))
+        return hosts
+
+    async def label_nodes(self, nodes: Iterable[str], labels: dict[str, str | None]) -> None:
+        await self.request("POST", "/v1/labels", dict, LabelsRequest(tuple(nodes), labels))
+
+    async def roll_back_hosts(self, hosts: Iterable[str], *, is_undo: bool = False) -> None:
+        path = "/v1/rollback/hosts/undo" if is_undo else "/v1/rollback/hosts"
+        await self.request("POST", path, dict, HostsRequest(tuple(hosts)))
 
     async def get_inventory(self) -> list[Host]:
         return await self.request("GET", "/v1/inventory", list[Host])
@@ -203,6 +219,22 @@ class OperatorClient:
     async def get_installation(self, node: str) -> InstallationStatus:
         path = _format_path("nodes", node, "installation")
         return await self.request("GET", path, InstallationStatus)
+
+    async def read_node_log(self, node: str, line_count: int, component: str = "") -> LogReply:
+        query = urlencode({"lines": line_count, "component": component})
+        return await self.request("GET", f"{_format_path('nodes', node, 'logs')}?{query}", LogReply)
+
+    async def list_users(self) -> tuple[list[UsersReply], list[str]]:
+        """Ask every server once. Return the replies, and an error for each other server."""
+        replies, errors = [], []
+        for url in self._urls:
+            try:
+                response = await self._http.get(f"{url}/v1/users", timeout=_USERS_TIMEOUT_S)
+                _check_response(response)
+                replies.append(msgspec.json.decode(response.content, type=UsersReply))
+            except (*_TRANSPORT_ERRORS, ApiError) as error:
+                errors.append(f"{url}: {_describe_error(error)}")
+        return replies, errors
 
     async def stage_node(self, node: str, release: str) -> NodeStatus:
         path = _format_path("nodes", node, "stage")

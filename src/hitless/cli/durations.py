@@ -1,4 +1,4 @@
-"""Parses durations such as 90s, 5m and 1h30m, and the end of a window."""
+"""Parses durations such as 90s, 5m and 1h30m, times, and periods."""
 
 import datetime
 import re
@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 import click
 
+from hitless.orchestrator.model.periods import parse_period
 from hitless.orchestrator.model.policy import MAX_DURATION_S
 
 _UNIT_SECONDS = {"ms": 0.001, "s": 1, "m": 60, "h": 3600, "d": 86400}
@@ -35,6 +36,12 @@ def parse_window(text: str, now: datetime.datetime) -> Window:
         raise ValueError(f"{text!r} has no unit; write {text}h, {text}m or a time such as 06:00")
     if ":" not in text:
         return Window(parse_duration(text))
+    end = parse_time(text, now)
+    return Window(end - now.timestamp(), end)
+
+
+def parse_time(text: str, now: datetime.datetime) -> float:
+    """Return the Unix time of the next HH:MM in local time, or of an ISO 8601 date and time."""
     try:
         if match := re.fullmatch(r"(\d{1,2}):(\d\d)", text):
             end = datetime.datetime.combine(now.date(), datetime.time(int(match[1]), int(match[2])))
@@ -47,7 +54,12 @@ def parse_window(text: str, now: datetime.datetime) -> Window:
         raise ValueError(f"{text!r} is not a time such as 06:00 or 2030-01-31T06:00") from None
     if not 0 < seconds <= MAX_DURATION_S:
         raise ValueError(f"{text!r} is not within the next {MAX_DURATION_S // 86400} days")
-    return Window(seconds, end.timestamp())
+    return end.timestamp()
+
+
+def check_period(text: str) -> str:
+    parse_period(text)
+    return text
 
 
 class _ParsedType(click.ParamType):  # type: ignore[type-arg, unused-ignore]
@@ -63,4 +75,5 @@ class _ParsedType(click.ParamType):  # type: ignore[type-arg, unused-ignore]
 
 
 DURATION = _ParsedType("duration", parse_duration)
-WINDOW = _ParsedType("window", lambda text: parse_window(text, datetime.datetime.now()))
+PERIOD = _ParsedType("period", check_period)
+TIME = _ParsedType("time", lambda text: parse_time(text, datetime.datetime.now()))

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import click
 
+from hitless.orchestrator.model.periods import Interval
 from hitless.orchestrator.model.status import BlockerStatus
 from hitless.protocol.escaping import escape_controls
 
@@ -60,6 +61,10 @@ def format_time(timestamp: float, now: float | None = None) -> str:
     moment = time.localtime(timestamp)
     is_same_day = now is not None and moment[:3] == time.localtime(now)[:3]
     return time.strftime("%H:%M:%S" if is_same_day else "%Y-%m-%d %H:%M:%S", moment)
+
+
+def format_interval(interval: Interval) -> str:
+    return f"{format_time(interval.start)} to {format_time(interval.end, interval.start)}"
 
 
 def format_memory(memory_mib: float) -> str:

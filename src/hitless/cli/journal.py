@@ -106,7 +106,8 @@ def restore_journal(path: Path, yes: bool) -> None:
                     f"{missing_count} entries" if missing_count else "changes of the driver's state"
                 )
                 print_lines([f"The backup lacks {lost}; {copy_path} has them."])
-            await backups.restore_backup(database, backup, lease, documents)
+            replaced = backup.build_replaced_header(current)
+            await backups.restore_backup(database, backup, lease, documents, replaced)
 
     with report_errors(*_ERRORS):
         backup = backups.read_backup(path)

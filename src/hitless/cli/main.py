@@ -22,6 +22,7 @@ _COMMANDS = {
     "finalize": "upgrade:finalize_upgrade",
     "host": "host:host",
     "member": "host:member",
+    "user": "user:user",
     "release": "release:release",
     "journal": "journal:journal",
     "node": "node:node",
@@ -40,7 +41,7 @@ _COMMANDS = {
 @click.version_option(package_name="hitless")
 @config_option
 def main() -> None:
-    """Upgrade every layer of a running private cloud while its guests keep running.
+    """Upgrade a running private cloud while its guests keep running.
 
     Exit codes: 0 success, 1 error, 2 usage, 3 blocked or paused, 4 timeout.
     """

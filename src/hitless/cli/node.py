@@ -11,6 +11,8 @@ from hitless.cli.options import (
     release_option,
     report_errors,
 )
+from hitless.protocol.escaping import escape_controls
+from hitless.protocol.logs import DEFAULT_LINE_COUNT, MAX_LINE_COUNT
 
 if TYPE_CHECKING:
     from collections.abc import Awaitable, Callable
@@ -43,6 +45,34 @@ def run_node_agent() -> None:
 def show_node(name: str, as_json: bool) -> None:
     """Show a node agent's version, and what the node has staged and runs."""
     _print_node_status(lambda client: client.get_node_status(name), as_json)
+
+
+@node.command("logs")
+@click.argument("name")
+@click.option(
+    "--lines",
+    "-n",
+    "line_count",
+    type=click.IntRange(1, MAX_LINE_COUNT),
+    default=DEFAULT_LINE_COUNT,
+    show_default=True,
+)
+@click.option("--component", default="", help="Read the log of this component's systemd unit.")
+@json_option
+@config_option
+def show_log(name: str, line_count: int, component: str, as_json: bool) -> None:
+    """Print the end of the log of a node agent and the services that it has started."""
+    from hitless.cli.session import print_json, print_lines, run_with_client
+
+    async def run(client: "OperatorClient") -> None:
+        reply = await client.read_node_log(name, line_count, component)
+        if as_json:
+            print_json(reply)
+        else:
+            print_lines([f"{name}: {reply.source}"], err=True)
+            print_lines(map(escape_controls, reply.lines))
+
+    run_with_client(run)
 
 
 @node.command("stage")

@@ -7,6 +7,7 @@ from hitless.cli.formatting import (
     format_blockers,
     format_count,
     format_duration,
+    format_interval,
     format_memory,
     format_names,
     format_table,
@@ -15,8 +16,10 @@ from hitless.cli.formatting import (
     wrap_text,
 )
 from hitless.orchestrator.model.parts import get_role_name
+from hitless.orchestrator.model.periods import Interval
 from hitless.orchestrator.model.plan import Forecast, Plan, PlanStep, StepKind, Strategy
 from hitless.orchestrator.model.status import describe_blockers
+from hitless.orchestrator.planning.schedule import compute_remaining_ramp_s
 
 _STRATEGIES: dict[Strategy, tuple[str, str, str]] = {
     "switch": ("~", "yellow", "switch in place"),
@@ -26,13 +29,13 @@ _STRATEGIES: dict[Strategy, tuple[str, str, str]] = {
 _STEP_DESCRIPTIONS: dict[StepKind, str] = {
     "preflight": "check every node, member and the API",
     "stage": "copy and verify the bundle",
-    "expand": "add to the schema",
+    "expand": "change shared state, such as a schema, reversibly",
     "migrate": "convert the rows",
     "activate": "raise the version cap",
     "hold": "wait for `hitless finalize`",
     "last_node": "switch the role's last node",
     "commit_contract": "commit the new release",
-    "contract": "drop the old schema",
+    "contract": "change shared state for good",
     "deactivate": "lower the version cap, convert stored data",
     "verify": "check that nothing of the newer release runs",
     "undo_schema": "undo the schema step",
@@ -64,7 +67,10 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
         ]
         lines += _format_section("Features", features)
     if plan.forecast:
-        lines += _format_section("Forecast", _format_forecast(plan, plan.forecast))
+        lines += _format_section("Forecast", _format_forecast(plan, plan.forecast, details=details))
+        lines += _format_selection(plan.forecast, details=details)
+        if postponements := [item.detail for item in plan.forecast.postponements]:
+            lines += _format_section("Switched in place, with the reboot postponed", postponements)
         command = "apply" if plan.direction == "upgrade" else "rollback"
         if expected := describe_blockers(plan.forecast.blockers, resume_command=command):
             lines += ["", *format_blockers(expected, title="Expected to pause")]
@@ -152,7 +158,8 @@ def _describe_step(plan: Plan, step: PlanStep) -> str:
         return _STEP_DESCRIPTIONS[step.kind]
     nodes = [node for node in plan.nodes if node.role == get_role_name(step.subject)]
     limit = plan.policy.max_hosts_in_maintenance if nodes and nodes[0].runs_guests else 1
-    return f"{format_count(len(nodes), 'node')}, {limit} at a time"
+    scope = " within one rack" if limit > 1 and step.subject in plan.single_rack_roles else ""
+    return f"{format_count(len(nodes), 'node')}, {limit} at a time{scope}"
 
 
 def _format_limits(plan: Plan) -> list[str]:
@@ -163,13 +170,36 @@ def _format_limits(plan: Plan) -> list[str]:
     window = f"a window of {format_duration(policy.window_s)}"
     if policy.window_end:
         window += f", until {format_time(policy.window_end)}"
+    if policy.schedule:
+        window = f"windows {'; '.join(policy.schedule)}"
     lines = [f"{hosts}; {window}"]
+    if policy.start_time:
+        lines.append(f"nothing starts before {format_time(policy.start_time)}")
+    for name, periods in (policy.blackouts or {}).items():
+        lines += (f"blackout of {name}: {period}" for period in periods)
+    if policy.notice_s:
+        lines.append(f"each host is announced at least {format_duration(policy.notice_s)} ahead")
     if len(plan.wave_sizes) > 1:
         sizes = ", ".join(
             str(end - start) for start, end in itertools.pairwise((0, *plan.wave_sizes))
         )
         soak = f"a soak of {format_duration(policy.soak_s)}" if policy.soak_s else "no soak"
         lines.append(f"waves of {sizes} hosts; {soak} between them")
+    if ramp_s := compute_remaining_ramp_s(plan, policy, 0):
+        lines.append(f"after the first wave, a ramp of at least {format_duration(ramp_s)}")
+    if plan.copy_ahead_obstacle:
+        lines.append(f"--copy-ahead-hosts has no effect: {plan.copy_ahead_obstacle}")
+    elif count := policy.copy_ahead_hosts:
+        lines.append(f"the guests of {format_count(count, 'more host')} are copied ahead")
+    if policy.max_deferred_hosts:
+        limit = policy.get_deferral_limit(sum(node.runs_guests for node in plan.nodes))
+        lines.append(f"up to {format_count(limit, 'lost host')} deferred without a pause")
+    for budget in policy.budgets or ():
+        minimum, maximum = budget.min_available, budget.max_unavailable
+        text = f"at least {minimum} available" if minimum else f"at most {maximum} unavailable"
+        lines.append(f"disruption budget of {budget.selector}: {text}")
+    if policy.postpone_reboots and plan.direction == "upgrade":
+        lines.append("the hosts' reboots wait for `hitless resume --allow-reboots`")
     if policy.canary_hosts:
         lines.append(f"canaries: {format_names(policy.canary_hosts)}")
     return lines + [
@@ -178,33 +208,79 @@ def _format_limits(plan: Plan) -> list[str]:
     ]
 
 
-def _format_forecast(plan: Plan, forecast: Forecast) -> list[str]:
+def _format_forecast(plan: Plan, forecast: Forecast, *, details: bool) -> list[str]:
     duration = f"about {format_duration(forecast.duration_s)}"
     if forecast.soak_s:
         duration += f", of which {format_duration(forecast.soak_s)} is soak"
     if forecast.migrated_mib:
         duration += f"; {format_memory(forecast.migrated_mib)} of guest memory migrates"
     lines = [duration]
+    if forecast.is_extrapolated:
+        lines.append("extrapolated from the first hosts, so it may miss a blocked pool")
     if forecast.effective_host_limit < min(plan.policy.max_hosts_in_maintenance, len(plan.nodes)):
-        lines.append(f"spare capacity supports {forecast.effective_host_limit} hosts at a time")
+        is_constrained = plan.policy.hosts or plan.policy.stages or plan.policy.budgets
+        cause = "at most" if is_constrained else "spare capacity supports"
+        lines.append(f"{cause} {format_count(forecast.effective_host_limit, 'host')} at a time")
     if plan.nodes:
         lines.append(f"limited by {_describe_limit(plan, forecast)}")
-    if forecast.fits_window:
+    if plan.policy.depends_on_calendar:
+        lines += _format_windows(forecast, details=details)
+    elif forecast.fits_window:
         lines.append(style("fits the window", "green"))
     else:
         lines.append(style("exceeds the window, so it will pause with window_closing", "red"))
+    if (limit := forecast.recommended_deferral_limit) and not plan.policy.max_deferred_hosts:
+        lines.append(f"one lost host pauses it; to run unattended: --max-deferred-hosts {limit}")
+    window = "one window" if plan.policy.schedule else "the window"
     if forecast.smallest_host_limit is None:
-        return [*lines, "no host limit fits the window"]
+        return [*lines, f"no host limit fits {window}"]
+    fits = f"fits {window}" if plan.policy.schedule else "fits"
     return [
         *lines,
-        f"smallest --max-hosts-in-maintenance that fits: {forecast.smallest_host_limit}",
+        f"smallest --max-hosts-in-maintenance that {fits}: {forecast.smallest_host_limit}",
     ]
+
+
+def _format_selection(forecast: Forecast, *, details: bool) -> list[str]:
+    def format_hosts(prefix: str, hosts: tuple[str, ...]) -> list[str]:
+        names = format_names(hosts, len(hosts) if details else 5)
+        return wrap_text(f"{prefix}{format_count(len(hosts), 'host')} ({names})", "", "    ")
+
+    stages = [
+        line
+        for number, stage in enumerate(forecast.stages, 1)
+        for line in format_hosts(f"{number}. {stage.name}: ", stage.hosts)
+    ]
+    lines = _format_section("Stages", stages) if stages else []
+    if hosts := forecast.unselected_hosts:
+        lines += _format_section("Left for later, which blocks activation", format_hosts("", hosts))
+    return lines
+
+
+def _format_windows(forecast: Forecast, *, details: bool) -> list[str]:
+    lines = []
+    for window in forecast.windows:
+        if count := len(window.hosts):
+            interval = format_interval(Interval(window.start, window.end))
+            lines.append(f"{interval}: {format_count(count, 'host')}")
+            lines += wrap_text(format_names(window.hosts, count), "    ") if details else ()
+    if forecast.finish_time is None:
+        return [
+            *lines,
+            style("does not finish in these windows, beside the blackouts and notices", "red"),
+        ]
+    return [*lines, style(f"expected to finish {format_time(forecast.finish_time)}", "green")]
 
 
 def _describe_limit(plan: Plan, forecast: Forecast) -> str:
     if forecast.soak_s > forecast.duration_s / 2:
         return "--soak"
+    if forecast.is_constrained:
+        return "the disruption budgets or the stages"
     if forecast.limiting_pool:
-        return f"the spare memory of pool {forecast.limiting_pool}"
+        return f"the spare memory of pool {forecast.limiting_pool} beside --create-reserve"
+    ramp_s = compute_remaining_ramp_s(plan, plan.policy, 0)
+    if ramp_s > (forecast.duration_s - forecast.soak_s) / 2:
+        return "--ramp"
     is_limit_reached = forecast.effective_host_limit == plan.policy.max_hosts_in_maintenance
     return "--max-hosts-in-maintenance" if is_limit_reached else "the waves"

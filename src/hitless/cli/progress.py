@@ -99,7 +99,7 @@ async def attach(client: OperatorClient, started: Status, *, wait_on_pause: bool
 
     def is_done(status: Status) -> bool:
         if status.state == "paused":
-            return status.needs_resume or not wait_on_pause
+            return status.needs_resume or not (wait_on_pause or status.awaits_window)
         return status.state in _FINAL_STATES or status.operation_id != started.operation_id
 
     view = create_view()

@@ -6,7 +6,7 @@ from pathlib import Path
 import click
 
 from hitless.cli.client import OperatorClient
-from hitless.cli.formatting import format_table
+from hitless.cli.formatting import format_names, format_table
 from hitless.cli.groups import LazyGroup
 from hitless.cli.options import json_option, report_errors
 from hitless.cli.session import pass_client, print_json, print_lines
@@ -116,7 +116,7 @@ async def list_releases(client: OperatorClient, as_json: bool) -> None:
         (
             item.release or "?",
             ",".join(item.upgrades_from),
-            ",".join(item.reboot_nodes),
+            format_names(item.reboot_nodes),
             item.digest[:12],
             item.file or ("(upload)" if item.is_uploaded else "(journal)"),
         )

@@ -2,6 +2,7 @@
 
 import collections
 import statistics
+import textwrap
 from collections.abc import Iterator, Sequence
 from typing import BinaryIO
 
@@ -20,7 +21,10 @@ from hitless.cli.options import json_option
 from hitless.cli.progress import format_entry
 from hitless.cli.session import pass_client, print_json, print_lines
 from hitless.cli.timing_view import format_timing
-from hitless.orchestrator.model.report import Report, build_reports, select_reports
+from hitless.orchestrator.model.outstanding import group_outstanding
+from hitless.orchestrator.model.report import Report, ReportSelector, build_reports, select_reports
+
+_MAX_SUBJECT_COUNT = 40  # For each group of outstanding work.
 
 
 @click.command("report")
@@ -30,6 +34,9 @@ from hitless.orchestrator.model.report import Report, build_reports, select_repo
     metavar="RELEASE",
     help="Every attempt to reach it. Default: the latest upgrade.",
 )
+@click.option("--ticket", metavar="ID", help="Every attempt under this ticket.")
+@click.option("--all", "selects_all", is_flag=True, help="Every attempt in the journal.")
+@click.option("--summary", is_flag=True, help="Print one line for each attempt.")
 @click.option(
     "--recording",
     type=click.File("wb"),
@@ -38,22 +45,59 @@ from hitless.orchestrator.model.report import Report, build_reports, select_repo
 @json_option
 @pass_client
 async def show_report(
-    client: OperatorClient, release: str | None, recording: BinaryIO | None, as_json: bool
+    client: OperatorClient,
+    release: str | None,
+    ticket: str | None,
+    selects_all: bool,
+    summary: bool,
+    recording: BinaryIO | None,
+    as_json: bool,
 ) -> None:
-    """Print what an upgrade and its rollback did, when, and on whose command."""
+    """Print what an upgrade and its rollback did, on whose command, and what is left."""
     if recording:
         recording.write(msgspec.json.encode(await client.get_recording()))
         return
-    if not (reports := select_reports(build_reports(await client.get_history()), release)):
+    selector = ReportSelector(release, ticket, selects_all)
+    if not (reports := select_reports(build_reports(await client.get_history()), selector)):
         target = f" to release {release}" if release else ""
+        target += f" with the ticket {ticket!r}" if ticket is not None else ""
         raise click.ClickException(f"the journal has no upgrade{target}")
     if as_json:
         print_json(reports)
+    elif summary:
+        print_lines(_format_summary(reports))
     else:
-        print_lines(line for report in reports for line in _format_report(report))
+        print_lines(line for report in reports for line in format_report(report))
 
 
-def _format_report(report: Report) -> Iterator[str]:
+def _format_summary(reports: list[Report]) -> list[str]:
+    rows = [
+        (
+            item.operation_id,
+            format_time(item.started_at),
+            f"{item.direction} {item.source_release} -> {item.target_release}",
+            item.actor,
+            item.ticket,
+            sum(left.kind != "step" for left in item.outstanding),
+            item.state,
+        )
+        for item in reports
+    ]
+    return format_table(("ID", "START", "OPERATION", "BY", "TICKET", "NODES LEFT", "STATE"), rows)
+
+
+def _format_outstanding(report: Report) -> Iterator[str]:
+    for group in group_outstanding(report.outstanding):
+        yield f"{group.kind} ({len(group.subjects)}): {group.detail}"
+        names = ", ".join(group.subjects[:_MAX_SUBJECT_COUNT])
+        if (hidden_count := len(group.subjects) - _MAX_SUBJECT_COUNT) > 0:
+            names += f" and {hidden_count} more, which --json lists"
+        for text in (names, group.remedy if report.is_latest else ""):
+            lines = textwrap.wrap(text, 96, break_long_words=False, break_on_hyphens=False)
+            yield from (f"  {line}" for line in lines)
+
+
+def format_report(report: Report) -> Iterator[str]:
     title = f"{report.direction.capitalize()} from release {report.source_release}"
     yield f"{title} to {report.target_release}: {report.state}"
     yield from (f"  {name:20}{value}" for name, value in _list_facts(report))
@@ -86,10 +130,25 @@ def _format_report(report: Report) -> Iterator[str]:
         for result in report.analyses
         for item in result.comparisons
     ]
+    incident_rows = [
+        (
+            item.name,
+            item.kind,
+            format_time(item.started_at),
+            _format_span(item.started_at, item.finished_at),
+            item.detail,
+        )
+        for item in report.host_incidents
+    ]
+    heading = "Outstanding" if report.is_latest else "Outstanding when it was superseded"
     sections = {
+        heading: list(_format_outstanding(report)),
         **(format_timing(report.timing) if report.timing else {}),
         "Commands": [format_entry(entry) for entry in report.commands],
         "Pauses": _format_rows(("START", "DURATION", "CAUSE"), pause_rows),
+        "Deferrals and retries": _format_rows(
+            ("HOST", "ACTION", "START", "DURATION", "CAUSE"), incident_rows
+        ),
         "Analysis": _format_rows(("TIME", "SOAK", "TESTS", "RESULT", "WORST"), analysis_rows),
         "Steps": _format_rows(("STEP", "START", "DURATION"), step_rows),
         "Nodes": _format_rows(("NODE", "START", "DURATION", "STRATEGY", "RESULT"), node_rows),
@@ -100,6 +159,8 @@ def _format_report(report: Report) -> Iterator[str]:
 
 
 def _list_facts(report: Report) -> Iterator[tuple[str, str]]:
+    notes = ("Ticket", report.ticket), ("Comment", report.comment), ("Started by", report.actor)
+    yield from (note for note in notes if note[1])
     yield "Started", format_time(report.started_at)
     yield "Duration", _format_span(report.started_at, report.finished_at)
     yield "Paused", format_duration(report.paused_s)
@@ -114,6 +175,9 @@ def _list_facts(report: Report) -> Iterator[tuple[str, str]]:
     if report.migration_count or report.aborted_migration_count:
         summary = f"{report.migration_count} completed ({format_memory(report.migrated_mib)})"
         yield "Migrations", f"{summary}, {report.aborted_migration_count} aborted"
+    if report.copy_ahead_count or report.dropped_copy_count:
+        dropped = f"{report.dropped_copy_count} dropped ({format_memory(report.dropped_mib)})"
+        yield "Hosts copied ahead", f"{report.copy_ahead_count} started, {dropped}"
     yield "Leader changes", str(report.leader_change_count)
 
 

@@ -26,4 +26,4 @@ def run_server() -> None:
         create_driver = load_driver_factory(config.driver)
         configure_process("server")
         configure_logging()
-        uvloop.run(serve(config, create_driver))
+        uvloop.run(serve(config, create_driver, path))

@@ -5,12 +5,13 @@ import itertools
 from hitless.cli.formatting import (
     format_blockers,
     format_duration,
+    format_interval,
     format_memory,
     format_names,
     format_time,
     style,
 )
-from hitless.orchestrator.model.status import State, Status, StepStatus
+from hitless.orchestrator.model.status import State, Status, StepStatus, WaitStatus
 
 _BAR_WIDTH = 30
 _MAX_NODE_COUNT = 6
@@ -91,30 +92,66 @@ def _list_facts(status: Status) -> list[tuple[str, str]]:
     analysis += [f"{item.node}: {item.format_values()}" for item in status.comparisons[:2]]
     version = status.version
     return [
+        ("Ticket", ": ".join(filter(None, (status.ticket, status.comment)))),
         ("Hosts", _format_hosts(status) if is_active else ""),
         *itertools.zip_longest(["Maintenance"], nodes, fillvalue=""),
         ("Soaking", ", ".join(status.soaks) if is_active else ""),
         *itertools.zip_longest(["Analysis"], [] if status.blockers else analysis, fillvalue=""),
         ("Upcoming", format_names(status.upcoming_nodes[:5]) if is_active else ""),
-        ("Deferred", format_names(status.deferred_hosts)),
+        ("Copy ahead", format_names(status.copy_ahead_hosts)),
+        *itertools.zip_longest(["Deferred"], _format_deferrals(status), fillvalue=""),
+        *itertools.zip_longest(["Waiting"], _format_waits(status), fillvalue=""),
+        ("Retrying", format_names([item.host for item in status.retries])),
         ("Reboot due", format_names(status.pending_reboots)),
         ("Migrations", _format_migrations(status)),
         ("Time", _format_elapsed(status)),
         ("Window", _format_window(status) if is_active else ""),
+        ("Next window", format_interval(status.next_window) if status.next_window else ""),
         ("Version", f"cap {version.cap}, contracted {version.contracted}" if version else ""),
         ("Rollback", "possible" if status.can_roll_back else ""),
         ("Next", style(status.next_command, bold=True)),
     ]
 
 
+def _format_waits(status: Status) -> list[str]:
+    """One line for each reason, with the detail of its first node. A pause shows its own."""
+    groups: dict[str, list[WaitStatus]] = {}
+    for wait in status.waits:
+        groups.setdefault(wait.reason, []).append(wait)
+    lines = []
+    for reason, waits in groups.items():
+        names = format_names([wait.node for wait in waits], 3)
+        lines.append(f"{reason}: {names}" + f" ({waits[0].detail})" * (not status.blockers))
+    return lines
+
+
+def _format_deferrals(status: Status) -> list[str]:
+    """The names, and then those of the lost hosts by how far they had come."""
+    if not status.deferred_hosts:
+        return []
+    lines = [format_names(status.deferred_hosts)]
+    if status.deferral_limit:
+        lines[0] += f" ({len(status.deferred_hosts)} of a budget of {status.deferral_limit})"
+    for progress, time in (
+        ("unchanged", "before"),
+        ("in_maintenance", "in"),
+        ("completed", "after"),
+    ):
+        if hosts := [d.host for d in status.deferrals if d.lost_at and d.progress == progress]:
+            lines.append(f"lost {time} their maintenance: {format_names(hosts)}")
+    return lines
+
+
 def _format_hosts(status: Status) -> str:
     text = f"{status.completed_host_count:,} of {status.host_count:,} done"
-    if status.wave_count > 1:
+    if status.wave_count > 2:
         text += f", wave {status.wave_index + 1} of {status.wave_count}"
     if status.policy:
         text += f", {status.policy.max_hosts_in_maintenance} at a time"
     if status.soak_end:
         text += f"; soaking until {format_time(status.soak_end, status.time)}"
+    if status.ramp_end:
+        text += f"; ramping until {format_time(status.ramp_end, status.time)} or later"
     return text
 
 
@@ -137,9 +174,13 @@ def _format_window(status: Status) -> str:
         return ""
     verb = "ends" if status.window_end > status.time else "ended"
     text = f"{verb} {format_time(status.window_end, status.time)}"
+    if status.next_window and status.window_end <= status.time:
+        text = "none is open"
     if status.expected_finish is None:
         return text
     margin_s = status.window_end - status.expected_finish
+    if status.next_window and margin_s < 0:
+        return f"{text}; expected to finish {format_time(status.expected_finish, status.time)}"
     margin = (
         style(f"{format_duration(margin_s)} to spare", "green")
         if margin_s >= 0

@@ -1,152 +1,38 @@
 """The commands that plan, start and steer an upgrade."""
 
-from collections.abc import Callable
 from importlib.metadata import entry_points
 from pathlib import Path
 from typing import Any
 
 import click
 import msgspec
+from msgspec import UNSET
 
 from hitless.cli.client import OperatorClient
-from hitless.cli.durations import DURATION, WINDOW
-from hitless.cli.options import EXIT_BLOCKED, json_option, release_option, yes_option
+from hitless.cli.options import EXIT_BLOCKED, json_option, release_option
 from hitless.cli.plan_view import format_plan
+from hitless.cli.policy_options import (
+    attach_options,
+    build_change,
+    build_policy,
+    change_options,
+    limit_options,
+    note_options,
+    saved_plan_option,
+    select_given,
+    upgrade_options,
+)
 from hitless.cli.progress import attach
 from hitless.cli.session import confirm, exit_blocked, pass_client, print_json, print_lines
 from hitless.cli.status_view import format_headline, format_status
 from hitless.orchestrator.model.plan import Direction, Plan
-from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.status import Status
 from hitless.protocol.escaping import encode_json
-from hitless.server.api.messages import ApplyRequest, PolicyChange, RollbackRequest
-
-Decorator = Callable[[Callable[..., None]], Callable[..., None]]
-_HOST_LIMIT = click.IntRange(min=1)
-
-
-def _combine_options(*options: Decorator) -> Decorator:
-    def decorate(command: Callable[..., None]) -> Callable[..., None]:
-        for option in reversed(options):
-            command = option(command)
-        return command
-
-    return decorate
-
-
-def _parse_throttles(
-    _context: click.Context, _option: click.Parameter, values: tuple[str, ...]
-) -> dict[str, float] | None:
-    try:
-        return {pool: float(ratio) for pool, ratio in (item.split("=") for item in values)} or None
-    except ValueError:
-        raise click.BadParameter(f"expected POOL=RATIO, got {list(values)}") from None
-
-
-def _build_limit_options(*, has_defaults: bool) -> Decorator:
-    """Each option's name but `window` is a field of Policy. None stands for "not given"."""
-
-    def describe(text: str, default: str) -> str:
-        return f"{text} Default: {default if has_defaults else 'unchanged'}.".strip()
-
-    return _combine_options(
-        click.option(
-            "--max-hosts-in-maintenance", type=_HOST_LIMIT, metavar="N", help=describe("", "1")
-        ),
-        click.option("--max-hosts-in-maintenance-per-rack", type=_HOST_LIMIT, metavar="N"),
-        click.option(
-            "--soak",
-            "soak_s",
-            type=DURATION,
-            help=describe("Between waves.", "5m; 0 in a rollback"),
-        ),
-        click.option("--window", type=WINDOW, help=describe("A duration or an end time.", "8h")),
-        click.option(
-            "--throttle",
-            "max_throttle_ratios",
-            multiple=True,
-            metavar="POOL=RATIO",
-            callback=_parse_throttles,
-            help="Let migrations slow the pool's busy guests, by at most 0.4.",
-        ),
-    )
-
-
-_limit_options = _build_limit_options(has_defaults=True)
-_change_options = _build_limit_options(has_defaults=False)
-_upgrade_options = _combine_options(
-    click.option(
-        "--canary", "canary_hosts", multiple=True, metavar="HOST", help="A host of the first wave."
-    ),
-    click.option(
-        "--max-deferred-hosts",
-        type=_HOST_LIMIT,
-        metavar="N",
-        help="Defer up to N unreachable hosts instead of pausing.",
-    ),
-    click.option("--finalize", is_flag=True, help="Also contract, which ends rollback."),
-)
-_attach_options = _combine_options(
-    yes_option,
-    click.option("--detach", is_flag=True, help="Return once the operation has started."),
-    click.option(
-        "--wait-on-pause", is_flag=True, help="Stay attached in a pause that can end by itself."
-    ),
-)
-_saved_plan_option = click.option(
-    "--plan",
-    "plan_path",
-    type=click.Path(exists=True, dir_okay=False, path_type=Path),
-    help="Run a plan saved with `plan --out`, with no prompt.",
-)
-
-
-def _select_given(options: dict[str, Any]) -> dict[str, Any]:
-    return {
-        name: value
-        for name, value in options.items()
-        if value is not None and value is not False and value != ()
-    }
-
-
-async def _check_pools(client: OperatorClient, options: dict[str, Any]) -> None:
-    """A misspelled pool would leave its guests unthrottled, with no error."""
-    if ratios := options.get("max_throttle_ratios"):
-        pools = {host.pool for host in await client.list_hosts()}
-        if unknown := sorted(ratios.keys() - pools):
-            raise click.UsageError(f"--throttle names {unknown}, but the pools are {sorted(pools)}")
-
-
-async def _build_policy(
-    client: OperatorClient, options: dict[str, Any], direction: Direction
-) -> Policy:
-    await _check_pools(client, options)
-    defaults = ApplyRequest("_").policy if direction == "upgrade" else RollbackRequest().policy
-    fields = msgspec.to_builtins(defaults) | _select_given(options)
-    if window := fields.pop("window", None):
-        fields |= {"window_s": window.duration_s, "window_end": window.end}
-    try:
-        return msgspec.convert(fields, Policy)
-    except msgspec.ValidationError as error:
-        raise click.UsageError(str(error)) from None
-
-
-async def _build_change(
-    client: OperatorClient, options: dict[str, Any]
-) -> tuple[PolicyChange, float | None]:
-    """Also return the window's end time, if the operator has given one."""
-    await _check_pools(client, options)
-    fields = _select_given(options)
-    if window := fields.pop("window", None):
-        fields["window_s"] = window.duration_s
-    try:
-        return msgspec.convert(fields, PolicyChange), window.end if window else None
-    except msgspec.ValidationError as error:
-        raise click.UsageError(str(error)) from None
+from hitless.server.api.messages import ApplyRequest, RollbackRequest
 
 
 def _load_plan(path: Path, direction: Direction, options: dict[str, Any]) -> Plan:
-    if given := sorted(_select_given(options)):
+    if given := sorted(select_given(options)):
         raise click.UsageError(f"a saved plan fixes its own options; remove {given}")
     try:
         plan = msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=Plan)
@@ -191,8 +77,8 @@ async def stage_release(client: OperatorClient, release: str) -> None:
 @click.command("plan")
 @click.option("--to", "release", metavar="RELEASE")
 @click.option("--rollback", is_flag=True, help="Plan the way back from the current upgrade.")
-@_limit_options
-@_upgrade_options
+@limit_options
+@upgrade_options
 @click.option("--out", type=click.Path(dir_okay=False, path_type=Path), help="Save the plan.")
 @click.option(
     "--export-scenario",
@@ -217,11 +103,11 @@ async def show_plan(
         raise click.UsageError("pass either --to RELEASE or --rollback")
     if release is None:
         plan = await client.plan_rollback(
-            RollbackRequest(await _build_policy(client, options, "rollback"))
+            RollbackRequest(await build_policy(client, options, "rollback"))
         )
     else:
         plan = await client.plan(
-            ApplyRequest(release, await _build_policy(client, options, "upgrade"))
+            ApplyRequest(release, await build_policy(client, options, "upgrade"))
         )
     if as_json:
         print_json(plan)
@@ -241,10 +127,11 @@ async def show_plan(
 
 @click.command("apply")
 @click.option("--to", "release", metavar="RELEASE")
-@_saved_plan_option
-@_limit_options
-@_upgrade_options
-@_attach_options
+@saved_plan_option
+@limit_options
+@upgrade_options
+@note_options
+@attach_options
 @pass_client
 async def apply_plan(
     client: OperatorClient,
@@ -253,6 +140,8 @@ async def apply_plan(
     yes: bool,
     detach: bool,
     wait_on_pause: bool,
+    ticket: str | None = None,
+    comment: str | None = None,
     **options: Any,
 ) -> None:
     """Upgrade to ready_to_finalize, or with --finalize to the end."""
@@ -262,21 +151,24 @@ async def apply_plan(
     elif release is None:
         raise click.UsageError("pass --to RELEASE or --plan FILE")
     else:
-        policy = await _build_policy(client, options, "upgrade")
+        policy = await build_policy(client, options, "upgrade")
         observed = await client.get_status()
         plan = await client.plan(ApplyRequest(release, policy))
         print_lines([*format_plan(plan, details=False), ""])
         if plan.blockers:
             raise click.exceptions.Exit(EXIT_BLOCKED)
         confirm("Start this upgrade?", yes=yes)
-    request = ApplyRequest(plan.target_release, plan.policy, plan.fingerprint)
+    request = ApplyRequest(
+        plan.target_release, plan.policy, plan.fingerprint, ticket or UNSET, comment or UNSET
+    )
     await _follow(client, await client.apply(request, observed), detach, wait_on_pause)
 
 
 @click.command("rollback")
-@_saved_plan_option
-@_limit_options
-@_attach_options
+@saved_plan_option
+@limit_options
+@note_options
+@attach_options
 @pass_client
 async def roll_back(
     client: OperatorClient,
@@ -284,6 +176,8 @@ async def roll_back(
     yes: bool,
     detach: bool,
     wait_on_pause: bool,
+    ticket: str | None = None,
+    comment: str | None = None,
     **options: Any,
 ) -> None:
     """Return every layer to the previous release."""
@@ -291,16 +185,17 @@ async def roll_back(
         plan = _load_plan(plan_path, "rollback", options)
         request = RollbackRequest(plan.policy, plan.fingerprint)
     else:
-        request = RollbackRequest(await _build_policy(client, options, "rollback"))
+        request = RollbackRequest(await build_policy(client, options, "rollback"))
     observed = await client.get_status()
     if not (plan_path or yes):
         print_lines([*format_plan(await client.plan_rollback(request), details=False), ""])
         confirm("Start this rollback?", yes=False)
+    request = msgspec.structs.replace(request, ticket=ticket or UNSET, comment=comment or UNSET)
     await _follow(client, await client.roll_back(request, observed), detach, wait_on_pause)
 
 
 @click.command("finalize")
-@_attach_options
+@attach_options
 @pass_client
 async def finalize_upgrade(
     client: OperatorClient, yes: bool, detach: bool, wait_on_pause: bool
@@ -328,21 +223,21 @@ async def pause_operation(client: OperatorClient, comment: str) -> None:
 
 
 @click.command("resume")
-@_change_options
+@change_options
 @pass_client
 async def resume_operation(client: OperatorClient, **options: Any) -> None:
     """Go on after a pause. Only the default window of 8h starts again."""
-    change, window_end = await _build_change(client, options)
+    change, window_end = await build_change(client, options)
     print_lines(format_status(await client.resume(change, await client.get_status(), window_end)))
 
 
 @click.command("set")
-@_change_options
+@change_options
 @pass_client
 async def change_limits(client: OperatorClient, **options: Any) -> None:
     """Change the limits or the window of the running operation."""
-    if not _select_given(options):
+    if not select_given(options):
         raise click.UsageError("pass at least one limit to change")
-    change, window_end = await _build_change(client, options)
+    change, window_end = await build_change(client, options)
     observed = await client.get_status()
     print_lines(format_status(await client.change_policy(change, observed, window_end)))

@@ -7,6 +7,7 @@ wait reports success, so a late operation has its connection terminated and is n
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import Any
 
@@ -30,7 +31,7 @@ from hitless.database.primary import (
 )
 from hitless.rpc.tasks import TaskSet
 
-__all__ = ["BARRIER_CALL", "Connection", "Database", "add_barrier"]
+__all__ = ["BARRIER_CALL", "UNCONFIRMED_COMMIT_CALL", "Connection", "Database", "add_barrier"]
 
 Query = Callable[[Connection], Awaitable[list[asyncpg.Record]]]
 OPERATION_TIMEOUT_S = 2.0
@@ -43,6 +44,9 @@ _ADMITTED_REQUESTS_PER_CONNECTION = 4
 _COMMIT_SQL = "; ".join(
     [*(f"SET {name} = {value}" for name, value in COMMIT_SETTINGS.items()), BARRIER_SQL, "COMMIT"]
 )
+_UNCONFIRMED_COMMIT_SQL = "SET LOCAL synchronous_commit = off; COMMIT"
+# Its transaction commits without waiting for the disk or a standby, so a barrier must follow.
+UNCONFIRMED_COMMIT_CALL = "set_config('synchronous_commit', 'off', true)"
 _MAX_PAYLOAD_BYTES = 7999  # PostgreSQL's limit.
 # The idle timeout does not run between a statement's Parse and its Bind, so a client that stops
 # there would hold its locks indefinitely. Such a session has sent no COMMIT. A COPY waits for its
@@ -93,6 +97,11 @@ def _format_notifications(notifications: Iterable[tuple[str, Iterable[str]]]) ->
             payload = ""
         statements.append(f"SELECT pg_notify({quote_literal(channel)}, {quote_literal(payload)})")
     return statements
+
+
+def _format_commit(connection: Connection, notifications: list[str]) -> str:
+    commit_sql = _UNCONFIRMED_COMMIT_SQL if connection.commits_before_barrier else _COMMIT_SQL
+    return ";".join([*connection.commit_statements, commit_sql, *notifications])
 
 
 async def _handle_lock_failure(connection: Connection, error: Exception) -> LockTimeoutError:
@@ -152,9 +161,11 @@ class Database:
         """
         async with self._acquire(timeout_s) as (primary, connection):
             connection.commit_statements, connection.commit_notifications = [], []
+            connection.commits_before_barrier, connection.on_commit = False, lambda: None
             try:
                 await connection.execute(f"BEGIN; {first_sql}")
                 yield connection
+                await connection.prepare_calls()
             except _LOCK_FAILURES as error:
                 raise await _handle_lock_failure(connection, error) from error
             except Exception as error:
@@ -167,8 +178,7 @@ class Database:
                 raise
             notifications = _format_notifications(connection.commit_notifications)
             try:
-                statements = [*connection.commit_statements, _COMMIT_SQL, *notifications]
-                await connection.execute(";".join(statements))
+                await connection.execute(_format_commit(connection, notifications))
             except _LOCK_FAILURES as error:  # NOTIFY and deferred triggers lock at the commit.
                 may_have_committed = bool(notifications) and not connection.is_in_transaction()
                 lock_error = await _handle_lock_failure(connection, error)
@@ -181,9 +191,12 @@ class Database:
                     if not await primary.pass_barrier():
                         raise DatabaseUnavailableError("no quorum confirmed the read") from error
                     raise
+                is_committed = False
             else:
-                if not connection.is_closed():
-                    return
+                is_committed = not connection.is_closed()
+                connection.on_commit()
+            needs_barrier = connection.commits_before_barrier
+        if not is_committed or (needs_barrier and not await primary.pass_barrier()):
             raise OutcomeUnknownError(f"{primary.address} did not confirm the commit")
 
     @contextlib.asynccontextmanager
@@ -234,12 +247,22 @@ class Database:
         return rows[0][0] if rows else None
 
     async def execute(
-        self, sql: str, *arguments: object, timeout_s: float = OPERATION_TIMEOUT_S
+        self,
+        sql: str,
+        *arguments: object,
+        timeout_s: float = OPERATION_TIMEOUT_S,
+        on_commit: Callable[[list[asyncpg.Record]], None] = lambda rows: None,
     ) -> list[asyncpg.Record]:
-        """Run one writing statement as its own transaction, and return its rows."""
-        return await self._run(
-            lambda connection: connection.fetch(sql, *arguments), timeout_s, OutcomeUnknownError
-        )
+        """Run one writing statement as its own transaction, and return its rows.
+
+        `on_commit` gets them before the barrier, so it may use them only as a hint.
+        """
+
+        async def run_statement(connection: Connection) -> list[asyncpg.Record]:
+            on_commit(rows := await connection.fetch(sql, *arguments))
+            return rows
+
+        return await self._run(run_statement, timeout_s, OutcomeUnknownError)
 
     async def execute_with_barrier(self, sql: str, *arguments: object) -> list[asyncpg.Record]:
         """Like `execute`, in one round trip: each row of `sql` must evaluate BARRIER_CALL."""
@@ -420,20 +443,24 @@ class Database:
         while True:
             with contextlib.suppress(DatabaseUnavailableError):
                 primary = await self._finder.get_primary()
+                if primary.listener is None or primary.listener.is_closed():
+                    # Not `control`, whose session delivers nothing while it waits for a quorum.
+                    primary.listener = await self._take_connection(primary, math.inf)
+                    primary.channels.clear()
                 for channel in {channel for channel, _ in self._listeners} - primary.channels:
-                    await self._subscribe(primary, channel)
+                    await self._subscribe(primary, primary.listener, channel)
                 await primary.pass_barrier()
             await asyncio.sleep(_KEEPALIVE_INTERVAL_S)
 
-    async def _subscribe(self, primary: Primary, channel: str) -> None:
+    async def _subscribe(self, primary: Primary, connection: Connection, channel: str) -> None:
         def notify(_connection: object, _pid: int, _channel: str, payload: object) -> None:
             for listener_channel, callback in self._listeners:
                 if listener_channel == channel:
                     callback(str(payload))
 
         try:
-            async with asyncio.timeout(BARRIER_TIMEOUT_S), primary.control_lock:
-                await primary.control.add_listener(channel, notify)
+            async with asyncio.timeout(BARRIER_TIMEOUT_S):
+                await connection.add_listener(channel, notify)
         except Exception as error:
             primary.close()
             raise DatabaseUnavailableError(f"LISTEN {channel} failed: {error}") from error

@@ -83,11 +83,12 @@ class Primary:
         self.idle: list[Connection] = []
         self.busy: set[Connection] = set()
         self.late_attempts: set[asyncio.Task[str]] = set()  # To add a connection; with no waiter.
-        self.channels: set[str] = set()
+        self.listener: Connection | None = None
+        self.channels: set[str] = set()  # Those of `listener`.
         self._next_barrier: asyncio.Task[bool] | None = None
 
     def close(self) -> None:
-        for connection in (self.control, *self.idle, *self.busy):
+        for connection in filter(None, (self.control, self.listener, *self.idle, *self.busy)):
             connection.terminate()
 
     async def pass_barrier(self) -> bool:

@@ -78,6 +78,9 @@ class DriverAdapter:
     async def finish_switch(self, node: str) -> None:
         pass
 
+    async def check_migration(self, host: str, peers: Sequence[str]) -> list[Blocker] | None:
+        return []
+
     async def check_cloud(self) -> list[Blocker]:
         return []
 
@@ -117,6 +120,11 @@ class DriverAdapter:
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         pass
 
+    async def exchange_cordons(
+        self, released: Mapping[str, bool | None], added: Sequence[str], owner: str
+    ) -> dict[str, Host]:
+        raise NotImplementedError("the driver guarantees exchanges_cordons, and lacks the method")
+
     async def prepare_reboot(self, node: str) -> None:
         _refuse("cordon", node)
 
@@ -134,6 +142,11 @@ class DriverAdapter:
         if cordon is not None:
             await self.cordon(cordon, owner)
         return True
+
+    async def exchange_reservations(
+        self, released_ids: Collection[str], moves: Sequence[Move]
+    ) -> bool:
+        return False
 
     async def start_migration(
         self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
@@ -153,6 +166,12 @@ class DriverAdapter:
     async def wait_for_change(self, timeout_s: float) -> Collection[str] | None:
         await asyncio.sleep(timeout_s)
         return None
+
+    async def find_copy_ahead_obstacle(self) -> str:
+        return f"it {describe_missing('copy_ahead')}"
+
+    async def copy_ahead(self, migration_id: str, link_mib_per_s: float) -> None:
+        _refuse("copy_ahead", migration_id)
 
     async def list_metrics(self) -> list[Metric]:
         return []

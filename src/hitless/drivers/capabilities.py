@@ -8,7 +8,7 @@ from hitless.placement.model import Host
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.manifest import Manifest
 
-Capability = Literal["members", "schema", "cordon", "hosts", "migration", "evidence"]
+Capability = Literal["members", "schema", "cordon", "hosts", "migration", "copy_ahead", "evidence"]
 
 
 def _list_methods(protocol: type) -> tuple[str, ...]:
@@ -22,9 +22,14 @@ CAPABILITY_METHODS: dict[Capability, tuple[str, ...]] = {
     "cordon": _list_methods(protocols.CordonCapability),
     "hosts": _list_methods(protocols.HostsCapability),
     "migration": _list_methods(protocols.MigrationCapability),
+    "copy_ahead": _list_methods(protocols.CopyAheadCapability),
     "evidence": _list_methods(protocols.EvidenceCapability),
 }
-_PREREQUISITES: dict[Capability, Capability] = {"hosts": "cordon", "migration": "hosts"}
+_PREREQUISITES: dict[Capability, Capability] = {  # Each precedes its prerequisite.
+    "copy_ahead": "migration",
+    "migration": "hosts",
+    "hosts": "cordon",
+}
 
 
 def detect_capabilities(driver: object) -> frozenset[Capability]:
@@ -34,9 +39,9 @@ def detect_capabilities(driver: object) -> frozenset[Capability]:
         for capability, methods in CAPABILITY_METHODS.items()
         if any(hasattr(driver, method) for method in methods)
     }
-    for capability in ("migration", "hosts"):
+    for capability, prerequisite in _PREREQUISITES.items():
         if capability in capabilities:
-            capabilities.add(_PREREQUISITES[capability])
+            capabilities.add(prerequisite)
     required = {"the core": CORE_METHODS} | {
         f"the capability {item!r}": CAPABILITY_METHODS[item] for item in sorted(capabilities)
     }

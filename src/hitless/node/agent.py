@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import fcntl
+import functools
 import gc
 import hashlib
 import logging
@@ -11,6 +12,7 @@ import os
 import secrets
 import signal
 import socket
+import ssl
 from pathlib import Path
 from typing import NoReturn, get_args
 
@@ -18,6 +20,7 @@ import msgspec
 
 from hitless.linux.files import Buffer
 from hitless.linux.notify import notify_ready
+from hitless.node.bundle_sharing import READ_METHOD, BundleServer, fetch_chunk
 from hitless.node.certificates.certificate_keeper import CertificateKeeper
 from hitless.node.certificates.daemon_certificates import list_daemon_tls_configs
 from hitless.node.commands import run_command, run_exclusive_command
@@ -83,6 +86,7 @@ class NodeAgent:
         self._releases = ReleaseStore(config)
         self._headers = HeaderStore(config.state_directory)
         self._upload = BundleUpload(config.state_directory)
+        self._bundle_server = BundleServer(self._releases.read_range)
         self._services = ComponentManager(config, self._releases)
         self._steps = StepRunner(self._state, self._services.get_selection)
         self._installation = InstallationSteps(config.release_key)
@@ -104,6 +108,10 @@ class NodeAgent:
         await serve(listener, self._handle_frame, context)
         self._tasks.spawn_isolated(self._certificates.run())
         await notify_ready()
+
+    @functools.cached_property
+    def _client_context(self) -> ssl.SSLContext:
+        return create_context(self._config.tls, server_side=False)
 
     def _resolve_running_steps(self) -> None:
         """Give an outcome to each step that the previous node agent left running."""
@@ -144,6 +152,8 @@ class NodeAgent:
 
     async def _handle_frame(self, peer: Peer, frame: Frame) -> bytes:
         try:
+            if peer.identity is not None and frame.method == READ_METHOD:
+                return await self._bundle_server.answer_read(frame.body)
             if peer.identity is None or peer.identity.role != ORCHESTRATOR_ROLE:
                 raise NodeRefusedError(f"{peer.identity} lacks the role {ORCHESTRATOR_ROLE}")
             if frame.version != NODE_API_VERSION:
@@ -190,6 +200,8 @@ class NodeAgent:
                 return None
             case "upload":
                 chunk = msgspec.msgpack.decode(request.content, type=BundleChunk)
+                if chunk.source:
+                    chunk = await fetch_chunk(chunk, chunk.source, self._client_context)
                 return await asyncio.to_thread(self._upload.append_chunk, chunk)
             case "stage_installation":
                 await self._installation.stage_bundle(await self._take_bundle(request))

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from hitless.node.transfers import TransferWindow, upload_bundle
+from hitless.node.transfers import MAX_CONCURRENCY, BundleSources, BundleTransfer, TransferWindow
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import MAX_INLINE_BYTES, Bundle
 from hitless.protocol.headers import Header
@@ -26,6 +26,7 @@ from hitless.protocol.node_api import (
 )
 from hitless.protocol.node_messages import NODE_API_VERSION, BundleChunk, NodeRequest
 from hitless.protocol.readiness import ReadinessReport, ReadinessRequest
+from hitless.rpc.batcher import Batcher
 from hitless.rpc.peer import Peer, RemoteError, connect_tls
 
 REPLY_TIMEOUT_S = 4.0
@@ -47,12 +48,17 @@ class NodeClient:
         self._resolve_address = resolve_address
         self._tls_context = tls_context
         self._confirm_epoch = confirm_epoch
+        self._confirmations = Batcher(self._share_confirmation, max_delay_s=0.1)
         self._peers: dict[str, Peer] = {}
+        self._addresses: dict[str, str] = {}  # Of each node's latest connection.
         self._silent_peers = weakref.WeakSet[Peer]()  # A retry would only double their timeout.
         self._authorities: dict[str, tuple[str, int]] = {}
         self._connect_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
+        self._connect_failures: dict[str, OSError] = {}  # The latest of each node.
         self._upload_locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._transfer_window = TransferWindow()
+        self._sources = collections.defaultdict[str, BundleSources](BundleSources)  # By digest.
+        self._inline_slots = asyncio.Semaphore(MAX_CONCURRENCY)
 
     def close(self) -> None:
         for peer in self._peers.values():
@@ -150,11 +156,16 @@ class NodeClient:
                     raise NodeRefusedError(
                         f"{error}; a bundle of over {MAX_INLINE_BYTES} bytes needs hitless 0.3.0"
                     ) from None
-                fields["content"] = bytes(bundle.content)
-            else:
-                await upload_bundle(bundle, offset, send_chunk, self._transfer_window)
-                fields["name"] = bundle.digest
-            return await self._call_with_epoch(node, method, **fields)
+                async with self._inline_slots:
+                    content = bytes(bundle.content)
+                    return await self._call_with_epoch(node, method, content=content, **fields)
+            sources = self._sources[bundle.digest]
+            transfer = BundleTransfer(bundle, send_chunk, self._transfer_window, sources)
+            await transfer.upload_bundle(offset)
+            reply = await self._call_with_epoch(node, method, name=bundle.digest, **fields)
+        if method == "stage" and transfer.is_fast:
+            sources.add_source(node, self._addresses[node])
+        return reply
 
     async def _call_step(self, node: str, method: str, **fields: Any) -> StepOutcome:
         return msgspec.msgpack.decode(
@@ -165,7 +176,7 @@ class NodeClient:
         for _ in range(3):
             if node not in self._authorities:
                 session = (await self.get_status(node)).session
-                self._authorities[node] = (session, await self._confirm_epoch())
+                self._authorities[node] = (session, await self._confirmations.submit(None, node))
             try:
                 return await self._call(
                     node, method, NodeRequest(*self._authorities[node], **fields)
@@ -173,6 +184,10 @@ class NodeClient:
             except _StaleSessionError:
                 self._authorities.pop(node, None)
         raise NodeUnreachableError(f"the node agent of {node} keeps restarting")
+
+    async def _share_confirmation(self, _: None, nodes: list[str]) -> list[int]:
+        """It starts after the session of each of `nodes` is known."""
+        return [await self._confirm_epoch()] * len(nodes)
 
     async def _call(self, node: str, method: str, request: NodeRequest) -> bytes:
         try:
@@ -201,19 +216,27 @@ class NodeClient:
             raise NodeUnreachableError(f"the node agent of {node}: {error}") from None
 
     async def _call_while_alive(self, peer: Peer, method: str, request: NodeRequest) -> bytes:
-        watcher = asyncio.create_task(self._close_on_ping_timeout(peer))
+        watcher: asyncio.Task[None] | None = None
+
+        def start_watcher() -> None:
+            nonlocal watcher
+            watcher = asyncio.create_task(self._close_on_ping_timeout(peer))
+
+        timer = asyncio.get_running_loop().call_later(_PING_INTERVAL_S, start_watcher)
         try:
             body = msgspec.msgpack.encode(request)
             return await peer.call(method, body, version=NODE_API_VERSION, timeout_s=_MAX_CALL_S)
         finally:
-            watcher.cancel()
+            timer.cancel()
+            if watcher:
+                watcher.cancel()
 
     async def _close_on_ping_timeout(self, peer: Peer) -> None:
         body = msgspec.msgpack.encode(NodeRequest())
         try:
             while True:
-                await asyncio.sleep(_PING_INTERVAL_S)
                 await peer.call("ping", body, version=NODE_API_VERSION, timeout_s=REPLY_TIMEOUT_S)
+                await asyncio.sleep(_PING_INTERVAL_S)
         except (OSError, RemoteError) as error:
             if isinstance(error, TimeoutError):
                 self._silent_peers.add(peer)
@@ -221,14 +244,21 @@ class NodeClient:
 
     async def connect(self, node: str) -> Peer:
         """Return the connection to `node`, and open it if necessary. Raises OSError."""
+        if (peer := self._peers.get(node)) and not peer.closed.is_set():
+            return peer
+        earlier_failure = self._connect_failures.get(node)
         async with self._connect_locks[node]:
             if node not in self._peers or self._peers[node].closed.is_set():
-                address = await self._resolve_address(node)
+                # Otherwise each waiting caller would add its own timeout to that of the next.
+                if (failure := self._connect_failures.get(node)) and failure is not earlier_failure:
+                    raise failure
+                address = self._addresses[node] = await self._resolve_address(node)
                 try:
                     self._peers[node] = await connect_tls(
                         address, node, self._tls_context, REPLY_TIMEOUT_S
                     )
-                except OSError:  # A failed verification is a ValueError too.
+                except OSError as error:  # A failed verification is a ValueError too.
+                    self._connect_failures[node] = error
                     raise
                 except (ValueError, OverflowError) as error:
                     raise ConnectionError(f"the address {address!r} is invalid: {error}") from None

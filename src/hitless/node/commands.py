@@ -6,9 +6,9 @@ import os
 import signal
 import tempfile
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from pathlib import Path
-from typing import IO, Literal
+from typing import IO, Literal, TypeVar
 
 import msgspec
 
@@ -17,7 +17,14 @@ from hitless.linux.processes import open_process, read_start_time
 from hitless.protocol.node_api import StepOutcome
 from hitless.rpc.tasks import wait_for_descriptor
 
+T = TypeVar("T")
 _OUTPUT_TAIL_BYTES = 4000
+_MAX_BUFFER_MIB = 16
+_BUFFER_CHECK_INTERVAL_S = 0.05
+
+
+class OutputLimitError(Exception):
+    pass
 
 
 class CommandRecord(msgspec.Struct, frozen=True):
@@ -30,7 +37,10 @@ class CommandRecord(msgspec.Struct, frozen=True):
 
 
 async def run_exclusive_command(
-    command: Sequence[str], timeout_s: float, record_path: Path
+    command: Sequence[str],
+    timeout_s: float,
+    record_path: Path,
+    environment: Mapping[str, str] | None = None,
 ) -> StepOutcome:
     """Run `command` after the one in `record_path`, which may have outlived its node agent."""
 
@@ -41,7 +51,7 @@ async def run_exclusive_command(
 
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         await _wait_for_command(msgspec.json.decode(record_path.read_bytes(), type=CommandRecord))
-    return await run_command(command, timeout_s, on_start=save_record)
+    return await run_command(command, timeout_s, environment, save_record)
 
 
 async def _wait_for_command(record: CommandRecord) -> None:
@@ -58,6 +68,21 @@ async def _wait_for_command(record: CommandRecord) -> None:
 def _open_output(is_in_memory: bool) -> IO[bytes]:
     """A file, because a pipe would stay open in any daemon that the command starts."""
     return open(os.memfd_create("output"), "w+b") if is_in_memory else tempfile.TemporaryFile()
+
+
+async def wait_with_output_limit(awaitable: Awaitable[T], descriptors: Collection[int]) -> T:
+    """Raises OutputLimitError once one of the files `descriptors` has grown too large for memory.
+
+    A size seal would also refuse a shell's `>/dev/stderr`, which truncates the file.
+    """
+    task = asyncio.ensure_future(awaitable)
+    try:
+        while not (await asyncio.wait([task], timeout=_BUFFER_CHECK_INTERVAL_S))[0]:
+            if any(os.fstat(item).st_size > _MAX_BUFFER_MIB << 20 for item in descriptors):
+                raise OutputLimitError(f"printed over {_MAX_BUFFER_MIB} MiB")
+        return task.result()
+    finally:
+        task.cancel()
 
 
 async def run_command(
@@ -91,7 +116,13 @@ async def run_command(
         try:
             on_start(process.pid)
             async with asyncio.timeout(timeout_s):
-                exit_code = await process.wait()
+                if buffers_in_memory:
+                    descriptors = [file.fileno() for file in (output, stdout) if file]
+                    exit_code = await wait_with_output_limit(process.wait(), descriptors)
+                else:
+                    exit_code = await process.wait()
+        except OutputLimitError as error:
+            return StepOutcome("failed", detail=f"{command[0]} {error}")
         except TimeoutError:
             return StepOutcome("failed", detail=f"{command[0]} ran for over {timeout_s:g} s")
         finally:

@@ -2,10 +2,15 @@
 
 import asyncio
 
+import msgspec
+
 from hitless.linux.probe_capture import ProbeCapture
+from hitless.node.logs import read_log
 from hitless.node.supervision.services import ComponentManager
 from hitless.node.supervision.supervisor import ProcessSupervisor
+from hitless.node.supervision.systemd import get_unit
 from hitless.node.usage import UsageMeter, derive_hardware_class, is_stopped, measure_load
+from hitless.protocol.logs import LOGS_QUERY, LogReply, LogRequest
 from hitless.protocol.node_api import NodeRefusedError
 from hitless.protocol.stored_processes import STORED_PROCESSES_QUERY
 from hitless.protocol.usage import PING_QUERY, TRACE_QUERY, USAGE_QUERY, NodeUsage, ProbeTrace
@@ -24,11 +29,13 @@ class NodeQueries:
 
     async def answer_query(
         self, name: str, argument: bytes
-    ) -> NodeUsage | ProbeTrace | dict[str, str] | list[str]:
+    ) -> NodeUsage | ProbeTrace | LogReply | dict[str, str] | list[str]:
         if name == PING_QUERY:
             return await self._ping_services()
         if name == TRACE_QUERY:
             return self._take_trace(argument.decode(errors="replace"))
+        if name == LOGS_QUERY:
+            return await self._read_log(msgspec.msgpack.decode(argument, type=LogRequest))
         if name == STORED_PROCESSES_QUERY:
             supervisor = self._services.supervisors.get(argument.decode(errors="replace"))
             if not isinstance(supervisor, ProcessSupervisor):
@@ -40,6 +47,13 @@ class NodeQueries:
         services = self._meter.measure_services(await self._services.get_statuses())
         counts = {key: item.restart_count for key, item in self._services.supervisors.items()}
         return NodeUsage(self._hardware_class, self._boot_id, services, measure_load(), counts)
+
+    async def _read_log(self, request: LogRequest) -> LogReply:
+        supervisors, name = self._services.supervisors, request.component
+        if name and name not in supervisors:
+            raise NodeRefusedError(f"component={name!r} is not one of {sorted(supervisors)}")
+        unit = get_unit(supervisors[name].release, name) if name else ""
+        return await read_log(request.line_count, unit)
 
     async def _ping_services(self) -> dict[str, str]:
         supervisors = dict(self._services.supervisors)

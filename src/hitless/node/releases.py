@@ -24,6 +24,7 @@ from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Component, Manifest
 from hitless.protocol.node_api import NodeRefusedError
+from hitless.protocol.node_messages import BundleRange
 
 _PLACEHOLDER = re.compile(r"\{(\w+)\}")
 _log = logging.getLogger(__name__)
@@ -77,6 +78,14 @@ class ReleaseStore:
         if name not in self.staged:
             raise NodeRefusedError(f"release {name!r} is not among the staged {list(self.staged)}")
         return self.staged[name]
+
+    def read_range(self, request: BundleRange) -> bytes:
+        names = [name for name, item in self.staged.copy().items() if item.digest == request.digest]
+        if not names:
+            raise NodeRefusedError(f"no bundle with digest={request.digest} is staged")
+        with open(self._runtime_directory / f"{names[0]}.bundle", "rb") as file:
+            file.seek(request.offset)
+            return file.read(request.size)
 
     def stage_initial_bundle(self) -> StagedRelease:
         return self._install(load_bundle(self._config.initial_bundle, self._config.release_key))

@@ -60,7 +60,7 @@ class UsageMeter:
         return {
             process.component: _measure_service(process, children)
             for process in processes
-            if process.phase == "serving"
+            if process.phase == "serving" and process.pid  # switch = "command" has no process.
         }
 
     def _list_children(self) -> dict[int, list[int]]:

@@ -29,6 +29,8 @@ PauseReason = Literal[
     "precondition_failed",
     "journal_restored",
     "signal_failed",
+    "host_waiting",
+    "reboots_postponed",
 ]
 
 
@@ -49,6 +51,8 @@ class Guarantees(msgspec.Struct, frozen=True):
     # Only roles with neither `after` nor `runs_guests` write rows. Without it, the `migrate` steps
     # wait for every role, since an old service could write an old row behind the backfill.
     only_first_roles_write_rows: bool = False
+    # The driver has `exchange_cordons`, and a host's cordon only keeps new guests off it.
+    exchanges_cordons: bool = False
 
 
 class Node(msgspec.Struct, frozen=True):
@@ -109,7 +113,7 @@ class ReservationRefusedError(Exception):
 
 
 class Migration(msgspec.Struct, frozen=True):
-    """In the last two states both hosts have cleaned up and the spare claim is released.
+    """In the last two states each reachable host has cleaned up, and the spare claim is released.
 
     Until then the source's `Host` lists the guest.
     """
@@ -123,6 +127,12 @@ class Migration(msgspec.Struct, frozen=True):
     # The cloud is queueing or preparing it under its own timeouts, so it cannot show progress.
     is_waiting: bool = False
     has_switched: bool = False  # The copy is over. False if the driver cannot tell.
+
+
+class MigrationAhead(Migration, frozen=True):
+    """A "reserved" migration whose copy `copy_ahead` has started."""
+
+    is_idle: bool = False  # The first round is over, so it leaves its links free.
 
 
 class Metric(msgspec.Struct, frozen=True):
@@ -152,6 +162,7 @@ class Metric(msgspec.Struct, frozen=True):
     is_role_wide: bool = False
     # Of a latency: an increase that no soak may pass, even if noise hides it from the test.
     gross_effect: float | None = None
+    start_timeout_s: float = 0  # How long its probe may take to start. A soak waits for that.
 
 
 class Sample(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -286,7 +297,23 @@ class MigrationCapability(Protocol):
     async def wait_for_change(self, timeout_s: float) -> Collection[str] | None:
         """Return when a host or a migration may have changed since the previous return.
 
-        The result has the IDs of the migrations that have ended since, or is None if unknown.
+        The result has the IDs of the migrations that have ended or become idle since, or is None
+        if unknown.
+        """
+
+
+class CopyAheadCapability(Protocol):
+    """The driver copies a guest's memory before the guest may move."""
+
+    async def find_copy_ahead_obstacle(self) -> str:
+        """Return why the cloud cannot copy ahead now, such as its version, or ""."""
+
+    async def copy_ahead(self, migration_id: str, link_mib_per_s: float) -> None:
+        """Start the copy of a reserved migration. It is then listed as a MigrationAhead.
+
+        The guest switches over only after `start_migration`, whose limits apply from then on, and
+        whose `copied_mib` includes this copy. `cancel_migration` drops the copy, and the cloud may
+        abort it at any time. No effect in another state. Raises BlockedError for an obstacle.
         """
 
 
@@ -312,6 +339,7 @@ class Driver(
     CordonCapability,
     HostsCapability,
     MigrationCapability,
+    CopyAheadCapability,
     EvidenceCapability,
     Protocol,
 ):
@@ -332,8 +360,25 @@ class Driver(
     async def restore_version(self, version: CloudVersion | None) -> None:
         """The state may be outdated. Replace its version, unless no node knows one."""
 
+    async def exchange_reservations(
+        self, released_ids: Collection[str], moves: Sequence[Move]
+    ) -> bool:
+        """Cancel the reservations `released_ids` and reserve `moves`, or change nothing.
+
+        `moves` have new IDs, and may use the guests of the released ones. Returns False if one of
+        those has started, and is otherwise refused like `reserve`. The default returns False.
+        """
+
     async def get_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
         """Return only the known ones of `migration_ids`, which is cheaper than a whole list."""
+
+    async def exchange_cordons(
+        self, released: Mapping[str, bool | None], added: Sequence[str], owner: str
+    ) -> dict[str, Host]:
+        """Uncordon the hosts `released`, each with its preference, and cordon `added` no earlier.
+
+        May return the cordoned hosts. A driver with saved cordons cannot have this.
+        """
 
     async def record_baseline(self, node: str) -> bytes:
         """Observe what works before maintenance. The result is opaque, and can be journaled."""
@@ -343,6 +388,13 @@ class Driver(
 
     async def finish_switch(self, node: str) -> None:
         """Undo `prepare_switch` after the switch, whether it has succeeded or not."""
+
+    async def check_migration(self, host: str, peers: Sequence[str]) -> list[Blocker] | None:
+        """Migrate a probe guest from one of the unchanged `peers` to the canary `host`, and back.
+
+        It is called beside `collect_evidence`. A blocker with the reason "guest_probe_failed" is
+        harm. Return None to be called again.
+        """
 
     async def check_cloud(self) -> list[Blocker]:
         """Check what is not specific to a node, such as API health."""

@@ -33,3 +33,4 @@ class Host(msgspec.Struct, frozen=True):
     incoming: tuple[Guest, ...] = ()  # Guests that hold a reservation here.
     # What each guest adds to the host's drain besides its copy, such as the cloud's preparation.
     migration_overhead_s: float = 0
+    zone: str = ""  # Only a label for selectors.

@@ -18,9 +18,12 @@ class Diagnostics(msgspec.Struct, frozen=True):
     last_warning: str = ""  # Empty unless it is recent.
     tls_configs: tuple[TlsConfig, ...] = ()
     progress_count: int = 0  # Of the calls of `report_progress`.
+    exit_cause: str = ""  # The node agent's answer while no process of the component runs.
 
     def describe_cause(self) -> str:
         """Return a suffix for the message that reports a timeout of this process."""
+        if self.exit_cause:
+            return f"; {self.exit_cause}"
         return f"; its last warning: {self.last_warning}" if self.last_warning else ""
 
 

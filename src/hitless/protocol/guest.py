@@ -7,8 +7,8 @@ survive a migration lives in its RAM and its IPv4 TCP and UDP sockets.
 A program that can migrate maps its RAM once, shared, and then opens a userfaultfd as
 `USERFAULT_DESCRIPTOR`, through which the hypervisor tracks its writes. A migration copies all RAM
 again after `pwrite`, `pread`, `mmap` or `mremap` of it, MADV_REMOVE or `fork`, and while the
-program has a second mapping or pages that io_uring has pinned. If that takes too long, it is
-refused. Child processes do not move.
+program has a second mapping, an unmapped range or pages that io_uring has pinned. If that takes too
+long, it is refused. Child processes do not move.
 The program obeys these messages, and is parked for a moment in each round of the copy:
 
     source         PARK   ->   finishes its volume requests, and starts no other

@@ -9,13 +9,13 @@ import functools
 import graphlib
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from hitless.protocol.configuration import Name, Strict
 
 Command = Annotated[tuple[str, ...], Meta(min_length=1)]
 Seconds = Annotated[float, Meta(gt=0, le=86400)]
-SwitchMethod = Literal["restart", "systemd", "socket_pass", "handoff"]
+SwitchMethod = Literal["restart", "systemd", "command", "socket_pass", "handoff"]
 _VERSION_2_KEYS = (
     "cloud_format_version",
     "removed_components",
@@ -32,6 +32,8 @@ class Role(Strict, frozen=True):
     name: Name
     runs_guests: bool = False
     after: tuple[Name, ...] = ()  # Roles that are upgraded completely before this one starts.
+    # Its nodes in maintenance are all in one rack. Unset, since hitless 0.2.1 refuses the key.
+    one_rack_at_a_time: bool | UnsetType = UNSET
 
 
 class Service(Strict, frozen=True):
@@ -115,7 +117,7 @@ class Reboot(Strict, frozen=True):
 
 
 class Manifest(Strict, frozen=True):
-    format_version: Literal[1, 2]  # Of the manifest itself.
+    format_version: Literal[1, 2, 3]  # Of the manifest itself.
     release: Name
     roles: tuple[Role, ...]
     components: tuple[Component, ...]
@@ -141,6 +143,11 @@ class Manifest(Strict, frozen=True):
                 raise ValueError(f"{key} needs format_version = 2")
         if self.format_version == 1 and self.reboot and not self.reboot.reboot:
             raise ValueError("an empty reboot.reboot needs format_version = 2")
+        if self.format_version < 3:
+            if any(role.one_rack_at_a_time is not UNSET for role in self.roles):
+                raise ValueError("one_rack_at_a_time needs format_version = 3")
+            if any(component.switch == "command" for component in self.components):
+                raise ValueError('switch = "command" needs format_version = 3')
         _check_graph("role", [(role.name, role.after) for role in self.roles])
         _check_graph("component", [(item.name, item.after) for item in self.components])
         names = [step.name for step in self.schema_steps] + [item.name for item in self.commands]
@@ -275,6 +282,9 @@ def _check_component(component: Component, role_names: set[str]) -> None:
             raise ValueError(f"{prefix} needs unit and readiness_command")
     elif not component.command:
         raise ValueError(f"{prefix} needs command")
+    elif component.switch == "command":
+        if not component.readiness_command or component.pre_stop_command:
+            raise ValueError(f"{prefix} needs readiness_command, and has no pre_stop_command")
     elif component.switch != "restart" and component.readiness_command:
         raise ValueError(f"{prefix} reports its own readiness; remove readiness_command")
 

@@ -15,6 +15,10 @@ NODE_API_VERSION = 1
 STALE_EPOCH = "stale_epoch"
 STALE_SESSION = "stale_session"
 REFUSED = "refused"
+MAX_CHUNK_BYTES = 2 << 20
+_Digest = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+_Offset = Annotated[int, Meta(ge=0, le=1 << 40)]
+_ChunkSize = Annotated[int, Meta(ge=1, le=MAX_CHUNK_BYTES)]
 
 
 class NodeRequest(Strict, frozen=True, omit_defaults=True):
@@ -29,10 +33,27 @@ class NodeRequest(Strict, frozen=True, omit_defaults=True):
     boot_release: str = ""
 
 
-class BundleChunk(Strict, frozen=True):
+class ChunkSource(Strict, frozen=True):
+    """Another node, which has staged the bundle."""
+
+    node: str
+    address: str
+    size: _ChunkSize
+
+
+class BundleChunk(Strict, frozen=True, omit_defaults=True):
     """The content of the method `upload`."""
 
-    digest: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+    digest: _Digest
     bundle_bytes: int
-    offset: Annotated[int, Meta(ge=0)] = 0
+    offset: _Offset = 0
     data: bytes = b""
+    source: ChunkSource | None = None  # Instead of `data`.
+
+
+class BundleRange(Strict, frozen=True):
+    """The whole request of the method `read_bundle`."""
+
+    digest: _Digest
+    offset: _Offset
+    size: _ChunkSize

@@ -10,7 +10,7 @@ Document = dict[str, Any]
 
 class DocumentBuilder:
     def __init__(self) -> None:
-        self._schemas: Document = {}
+        self._pending_schemas: list[tuple[Any, Document]] = []  # Each with its type.
 
     def describe_content(self, value_type: Any, media_type: str = "application/json") -> Document:
         if value_type is None:
@@ -22,22 +22,28 @@ class DocumentBuilder:
         return {"in": location, "name": name, "required": location == "path", "schema": schema}
 
     def finish(self, title: str, paths: Mapping[str, Document]) -> Document:
+        # In one call, since msgspec then gives distinct names to classes that share one.
+        schemas, components = msgspec.json.schema_components(
+            [value_type for value_type, _ in self._pending_schemas],
+            ref_template="#/components/schemas/{name}",
+        )
+        for (_, pending), schema in zip(self._pending_schemas, schemas, strict=True):
+            pending.update(schema)
         document = {
             "openapi": "3.1.0",
             "info": {"title": title, "version": "1"},
             "paths": dict(paths),
             "components": {
-                "schemas": self._schemas,
+                "schemas": components,
                 "securitySchemes": {"bearer": {"type": "http", "scheme": "bearer"}},
             },
         }
         return dict(_translate_anchors(document))
 
     def _build_schema(self, value_type: Any) -> Document:
-        (schema,), referenced = msgspec.json.schema_components(
-            [value_type], ref_template="#/components/schemas/{name}"
-        )
-        self._schemas.update(referenced)
+        """Return an object that `finish` fills."""
+        schema: Document = {}
+        self._pending_schemas.append((value_type, schema))
         return schema
 
 

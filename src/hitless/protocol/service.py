@@ -69,7 +69,7 @@ class Service(Protocol):
         """
 
     async def retire_peer(self, incarnation: str) -> None:
-        """Deregister another process of this component, whose exit the node agent confirmed."""
+        """Deregister another process of this component, which has exited or is killed."""
 
     async def answer_query(self, name: str, argument: bytes) -> bytes: ...
 

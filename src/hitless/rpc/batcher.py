@@ -60,6 +60,10 @@ class Batcher(Generic[KeyT, ItemT, ResultT]):
         """Return once every batch that was running at the call has ended."""
         await self._tasks.wait_until_done()
 
+    async def cancel_batches(self) -> None:
+        """Call it once the callers are cancelled, since it answers none of them."""
+        await self._tasks.cancel()
+
     def _start_batch(self, key: KeyT) -> None:
         if timer := self._timers.pop(key, None):
             timer.cancel()

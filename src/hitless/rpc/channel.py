@@ -14,6 +14,10 @@ _ANCILLARY_BYTES = socket.CMSG_SPACE(MAX_DESCRIPTORS * 4)
 # Only a limit. A message in the kernel outlives its sender, and one in the backlog does not.
 _SEND_BUFFER_BYTES = 1 << 29
 _SO_SNDBUFFORCE = 32
+# Plain integers, since each operation on the enumeration is a Python call.
+_RECEIVE_FLAGS = int(socket.MSG_CMSG_CLOEXEC)
+_PEEK_FLAGS = _RECEIVE_FLAGS | int(socket.MSG_PEEK)
+_TRUNCATION_FLAGS = int(socket.MSG_TRUNC | socket.MSG_CTRUNC)
 
 
 def close_descriptors(descriptors: Iterable[int]) -> None:
@@ -24,10 +28,10 @@ def close_descriptors(descriptors: Iterable[int]) -> None:
 def receive_message(connection: socket.socket, *, peek: bool = False) -> tuple[bytes, list[int]]:
     """Return one message, empty at EOF, and its close-on-exec descriptors."""
     payload, ancillary, flags, _ = connection.recvmsg(
-        MAX_MESSAGE_BYTES, _ANCILLARY_BYTES, socket.MSG_CMSG_CLOEXEC | socket.MSG_PEEK * peek
+        MAX_MESSAGE_BYTES, _ANCILLARY_BYTES, _PEEK_FLAGS if peek else _RECEIVE_FLAGS
     )
     descriptors = [descriptor for _, _, data in ancillary for descriptor in array.array("i", data)]
-    if flags & (socket.MSG_TRUNC | socket.MSG_CTRUNC):
+    if flags & _TRUNCATION_FLAGS:
         close_descriptors(descriptors)
         raise ConnectionError(f"truncated message, flags={flags:#x}; check the descriptor limit")
     return payload, descriptors

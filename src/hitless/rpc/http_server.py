@@ -105,6 +105,8 @@ class HttpServer:
             return message
 
         async def send_message(message: Message) -> None:
+            if connection.lost.is_set() and message["type"] == "http.response.body":
+                return  # uvicorn would write to the closed transport if a request is pipelined.
             is_last_response = self._is_stopping and connection.unanswered_count == 1
             if is_last_response and message["type"] == "http.response.start":
                 headers = [*message.get("headers", ()), (b"connection", b"close")]

@@ -59,13 +59,19 @@ InlineHandler = Callable[["Peer", Frame], bool]
 _frame_decoder = msgspec.msgpack.Decoder(Frame)
 
 
+class PeerSet(set["Peer"]):
+    """The connections of a listener."""
+
+    is_closed = False  # A connection that was being accepted at that time joins later.
+
+
 class Peer(asyncio.Protocol):
     """One connection. Requests run concurrently, and continue if their caller disconnects."""
 
     def __init__(
         self,
         handler: Handler | None = None,
-        peers: set["Peer"] | None = None,
+        peers: PeerSet | None = None,
         inline_handler: InlineHandler | None = None,
     ) -> None:
         self.identity: Identity | None = None
@@ -73,11 +79,12 @@ class Peer(asyncio.Protocol):
         self.on_abandon: Callable[[int], object] = lambda _call_id: None
         self._handler = handler
         self._inline_handler = inline_handler
-        self._peers = set() if peers is None else peers
+        self._peers = PeerSet() if peers is None else peers
         self._close_cause = ""
         self._buffer = bytearray()
         self._call_ids = itertools.count()
         self._calls: dict[int, asyncio.Future[Frame | None]] = {}
+        self._timers: dict[int, asyncio.TimerHandle] = {}  # By call ID.
         self._awaited_call_ids: set[int] = set()
         self._requests: set[asyncio.Task[None]] = set()
 
@@ -93,18 +100,10 @@ class Peer(asyncio.Protocol):
             )
         call_id = next(self._call_ids)
         future: asyncio.Future[Frame | None] = self._loop.create_future()
-
-        timer: asyncio.TimerHandle
-
-        def check_timeout() -> None:
-            nonlocal timer
-            if (deadline := self._progress.last_time + timeout_s) > self._loop.time():
-                timer = self._loop.call_at(deadline, check_timeout)
-            elif not future.done():
-                future.set_exception(TimeoutError(f"no reply to {method} within {timeout_s:g} s"))
-
         self._calls[call_id] = future
-        timer = self._loop.call_later(timeout_s, check_timeout)
+        self._timers[call_id] = self._loop.call_later(
+            timeout_s, self._check_timeout, call_id, method, timeout_s
+        )
         try:
             self._send(Frame(FrameKind.REQUEST, call_id, method, version, body))
             reply = await future
@@ -112,7 +111,7 @@ class Peer(asyncio.Protocol):
             self._send(Frame(FrameKind.ABANDON, call_id, "", 0, b""))
             raise
         finally:
-            timer.cancel()
+            self._timers.pop(call_id).cancel()
             del self._calls[call_id]
         if reply is None:
             raise ConnectionError(
@@ -143,6 +142,8 @@ class Peer(asyncio.Protocol):
         self._peers.add(self)
         if (ssl_object := transport.get_extra_info("ssl_object")) is not None:
             self.identity = get_identity(ssl_object)
+        if self._peers.is_closed:
+            self.close()
 
     def connection_lost(self, exc: Exception | None) -> None:
         if isinstance(exc, ssl.SSLError):  # TLS 1.3 refuses a client after its handshake has ended.
@@ -172,6 +173,15 @@ class Peer(asyncio.Protocol):
             del buffer[:end]
             self._progress.record_complete_frame()
             self._dispatch(frame)
+
+    def _check_timeout(self, call_id: int, method: str, timeout_s: float) -> None:
+        """As a closure it would refer to itself, and keep each reply until a garbage collection."""
+        if (deadline := self._progress.last_time + timeout_s) > self._loop.time():
+            self._timers[call_id] = self._loop.call_at(
+                deadline, self._check_timeout, call_id, method, timeout_s
+            )
+        elif not (future := self._calls[call_id]).done():
+            future.set_exception(TimeoutError(f"no reply to {method} within {timeout_s:g} s"))
 
     def _reject(self, reason: str) -> None:
         _log.warning("closing the connection to %s: %s", self.identity, reason)
@@ -227,14 +237,15 @@ class Peer(asyncio.Protocol):
         if len(payload) + _HEADER_BYTES > max_size:
             raise ValueError(f"{frame.method}: {len(payload)} bytes exceed {max_size}")
         if not self.closed.is_set() and not self._transport.is_closing():
-            content = len(payload).to_bytes(_HEADER_BYTES) + payload
-            if len(content) <= _TLS_WRITE_BYTES or self.identity is None:
-                self._transport.write(content)
+            header = len(payload).to_bytes(_HEADER_BYTES)
+            if len(payload) <= _TLS_WRITE_BYTES or self.identity is None:
+                self._transport.write(header + payload)
             else:
-                self._write_chunks(content)
+                self._transport.write(header)
+                self._write_chunks(memoryview(payload))
                 self._progress.watch_output()
 
-    def _write_chunks(self, content: bytes) -> None:
+    def _write_chunks(self, content: memoryview) -> None:
         """OpenSSL's output buffer keeps the size of the connection's largest write."""
         try:
             connection = self._transport.get_extra_info("socket")
@@ -249,7 +260,7 @@ class Peer(asyncio.Protocol):
 class Listener:
     """Accepts connections on a listening socket, which stays open for a successor."""
 
-    def __init__(self, server: asyncio.Server | Acceptor, peers: set[Peer]) -> None:
+    def __init__(self, server: asyncio.Server | Acceptor, peers: PeerSet) -> None:
         self._server = server
         self.peers = peers
 
@@ -262,6 +273,7 @@ class Listener:
 
     def close(self) -> None:
         self.stop_accepting()
+        self.peers.is_closed = True
         for peer in list(self.peers):
             peer.close()
 
@@ -273,7 +285,7 @@ async def serve(
     inline_handler: InlineHandler | None = None,
 ) -> Listener:
     """Serve `handler` on a duplicate of `listening_socket`; `context` is None for a Unix socket."""
-    peers: set[Peer] = set()
+    peers = PeerSet()
     create_peer = functools.partial(Peer, handler, peers, inline_handler)
     if context is not None:
         acceptor = Acceptor(listening_socket, create_peer, context, HANDSHAKE_TIMEOUT_S)

@@ -1,6 +1,7 @@
 """`hitless server`: the operator API, and the orchestrator while this server is the leader."""
 
 import asyncio
+import gc
 import signal
 import socket
 
@@ -17,7 +18,13 @@ from hitless.rpc.http_server import HttpServer
 from hitless.rpc.peer import split_address
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.rpc.tls import create_https_context
-from hitless.server.api import fleet_routes, monitor_routes, release_routes, upgrade_routes
+from hitless.server.api import (
+    fleet_routes,
+    monitor_routes,
+    release_routes,
+    upgrade_routes,
+    user_routes,
+)
 from hitless.server.api.health import create_health_route
 from hitless.server.api.openapi import build_document
 from hitless.server.api.routing import REQUESTS_PER_S, ConcurrencyLimiter, create_route
@@ -29,12 +36,15 @@ from hitless.server.leadership.side_tasks import run_side_task
 from hitless.server.monitoring.monitor import Monitor
 from hitless.server.monitoring.notifications import WebhookSender
 
+_GC_THRESHOLDS = (20_000, 10, 100)
+
 
 def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
     endpoints = [
         *release_routes.ENDPOINTS,
         *upgrade_routes.ENDPOINTS,
         *fleet_routes.ENDPOINTS,
+        *user_routes.create_endpoints(leadership),
         *monitor_routes.create_endpoints(monitor),
         *dashboard_routes.create_endpoints(monitor),
     ]
@@ -52,13 +62,15 @@ def create_app(leadership: Leadership, monitor: Monitor) -> Starlette:
     )
 
 
-async def serve(config: ServerConfig, create_driver: DriverFactory) -> None:
+async def serve(
+    config: ServerConfig, create_driver: DriverFactory, config_path: str | None = None
+) -> None:
     """Return after SIGTERM or SIGINT. No state needs saving: the next leader adopts the work."""
     database = Database(config.journal)
-    leadership = Leadership(config, database, create_driver)
+    leadership = Leadership(config, database, create_driver, config_path)
     monitor = Monitor(leadership)
     senders = [WebhookSender(webhook, leadership) for webhook in config.webhooks]
-    application = ConcurrencyLimiter(create_app(leadership, monitor), config.users)
+    application = ConcurrencyLimiter(create_app(leadership, monitor), leadership.users)
     http_server = HttpServer(application, create_https_context(config.tls))
     is_stopping = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -66,6 +78,9 @@ async def serve(config: ServerConfig, create_driver: DriverFactory) -> None:
     # Bound before the election: only one process can then run under this server's name.
     listener = socket.create_server(split_address(config.listen))
     http_server.start(listener)
+    # A full collection stalls every gate, and takes longer with each host.
+    gc.freeze()
+    gc.set_threshold(*_GC_THRESHOLDS)
     tasks = [
         asyncio.create_task(is_stopping.wait()),
         asyncio.create_task(leadership.run()),

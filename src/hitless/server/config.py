@@ -1,6 +1,7 @@
 """The operator's configuration file. `hitless server` reads `[server]`, the CLI `[client]`."""
 
-from typing import Annotated, Any, Literal
+import datetime
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 
@@ -12,21 +13,35 @@ from hitless.rpc.tls import TlsConfig
 from hitless.server.signal_config import PrometheusConfig, SignalConfig, check_signals
 
 HttpsUrl = Annotated[str, msgspec.Meta(pattern=r"^https://[^\s/]+/?$")]
+Role = Literal["viewer", "oncall", "operator"]  # Each may do what those before it may.
+ROLES: tuple[Role, ...] = get_args(Role)
+ExpiryTime = Annotated[datetime.datetime, msgspec.Meta(tz=True)]
 
 
-class User(Strict, frozen=True):
+class User(Strict, frozen=True, omit_defaults=True):
+    """One token. During a rotation, two entries have the same `name`."""
+
     name: str
-    role: Literal["viewer", "operator"]
+    role: Role
     token_sha256: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+    expires_at: ExpiryTime | None = None
+
+    def get_expiry_time(self) -> float | None:
+        return self.expires_at.timestamp() if self.expires_at else None
+
+    def has_role(self, role: Role) -> bool:
+        return ROLES.index(self.role) >= ROLES.index(role)
 
 
 class Hook(Strict, frozen=True):
-    """A command that the leader runs for each host, with HITLESS_HOST and HITLESS_RELEASE set."""
+    """A command that the leader runs for each host, with HITLESS_HOST and others set."""
 
     name: str
     kind: HookKind
     command: Command
     timeout_s: Seconds = 60
+    # After a `before_host` hook has exited with 75, its host waits this long. By default, 300.
+    retry_delay_s: Seconds | msgspec.UnsetType = msgspec.UNSET
 
 
 class Webhook(Strict, frozen=True):

@@ -2,7 +2,7 @@
 
 import functools
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -38,7 +38,7 @@ def _is_owner(node: str, incarnation: str) -> bool:
 
 
 def _check_owner(node: str, incarnation: str) -> None:
-    if not _is_owner(node, incarnation):
+    if "\0" in incarnation or not _is_owner(node, incarnation):  # NUL would fail a whole batch.
         raise RemoteError("refused", f"incarnation {incarnation!r} is not one of node {node}")
 
 
@@ -132,8 +132,19 @@ class MembershipGateway:
         except RegistryIsolatedError as error:
             peer.send_reply(frame, RemoteError("isolated", str(error)))
 
-    def wrap(self, handler: Handler) -> Handler:
-        """Serve membership frames, and pass the others to `handler` if their sender may act."""
+    def get_sender(self, peer: Peer) -> str | None:
+        """Return the incarnation behind a request. Call it before the handler's first await."""
+        return self._incarnations.get(peer)
+
+    async def require_registration(self, node: str, incarnation: str) -> None:
+        if not await self._registry.is_registered(node, incarnation):
+            raise RemoteError("unregistered", f"member {incarnation} is not registered")
+
+    def wrap(self, handler: Handler, verified_methods: Collection[str] = ()) -> Handler:
+        """Serve membership frames, and pass the others to `handler` if their sender may act.
+
+        For `verified_methods`, the handler verifies the registration in its own transaction.
+        """
 
         async def handle_frame(peer: Peer, frame: Frame) -> bytes:
             if peer.identity is None:
@@ -143,9 +154,8 @@ class MembershipGateway:
             incarnation = self._incarnations.get(peer)
             if incarnation is None or self._registry.is_fenced(incarnation):
                 raise RemoteError("unregistered", f"member {incarnation} is unknown or fenced")
-            is_write = not frame.method.startswith(READ_ONLY_PREFIX)
-            if is_write and not await self._registry.is_registered(peer.identity.name, incarnation):
-                raise RemoteError("unregistered", f"member {incarnation} is not registered")
+            if not (frame.method.startswith(READ_ONLY_PREFIX) or frame.method in verified_methods):
+                await self.require_registration(peer.identity.name, incarnation)
             return await handler(peer, frame)
 
         return handle_frame

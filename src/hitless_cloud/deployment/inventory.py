@@ -3,14 +3,14 @@
 import ipaddress
 import re
 from collections.abc import Iterator
-from typing import Annotated, ClassVar, Literal
+from typing import Annotated, ClassVar
 
 import msgspec
 from msgspec import Meta
 
 from hitless.protocol.configuration import Strict
 from hitless.rpc.peer import split_address
-from hitless.server.config import Hook, Webhook
+from hitless.server.config import ROLES, ExpiryTime, Hook, Role, Webhook
 from hitless.server.signal_config import PrometheusConfig, SignalConfig, check_signals
 from hitless_cloud.deployment.site import Node
 from hitless_cloud.failover.config import check_parameters
@@ -168,6 +168,7 @@ class UserEntry(Strict, frozen=True):
     role: str
     # Without it, the token is in NAME.token beside the inventory.
     token_sha256: Annotated[str, Meta(pattern=r"\A[0-9a-fA-F]{64}\Z")] | None = None
+    expires_at: ExpiryTime | None = None
 
     def __post_init__(self) -> None:
         check_identifier("name", self.name)
@@ -177,10 +178,11 @@ class UserEntry(Strict, frozen=True):
                 f"name={self.name!r} needs token_sha256, because admin.token is the tenant API's"
             )
 
-    def get_role(self) -> Literal["viewer", "operator"]:
-        if self.role.lower() not in ("viewer", "operator"):
-            raise ValueError(f"role={self.role!r} is neither 'viewer' nor 'operator'")
-        return "viewer" if self.role.lower() == "viewer" else "operator"
+    def get_role(self) -> Role:
+        for role in ROLES:
+            if role == self.role.lower():
+                return role
+        raise ValueError(f"role={self.role!r} is not one of {list(ROLES)}")
 
 
 class DatabaseSettings(Strict, frozen=True):

@@ -125,6 +125,7 @@ class NodeFiles:
                 user.name,
                 user.get_role(),
                 (user.token_sha256 or hash_token(credentials.ensure_user_token(user.name))).lower(),
+                user.expires_at,
             )
             for user in inventory.users
         )

@@ -21,6 +21,7 @@ from hitless.orchestrator.driver import (
     Member,
     Metric,
     Migration,
+    MigrationAhead,
     Move,
     Node,
     PauseReason,
@@ -35,7 +36,7 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import SchemaStep
 from hitless.protocol.node_api import NodeApi, StaleEpochError
 from hitless.rpc.batcher import Batcher
-from hitless.rpc.tasks import wait_for_event
+from hitless.rpc.tasks import run_concurrently, wait_for_event
 from hitless.rpc.tls import TlsConfig, create_anonymous_context, create_context
 from hitless_cloud.compat import cap, release_names
 from hitless_cloud.driver.acknowledgements import wait_for_acknowledgements
@@ -81,7 +82,9 @@ AND EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
 
 
 class BuiltinDriver:
-    guarantees = Guarantees(rollback_after_activation=True, only_first_roles_write_rows=True)
+    guarantees = Guarantees(
+        rollback_after_activation=True, only_first_roles_write_rows=True, exchanges_cordons=True
+    )
 
     def __init__(
         self,
@@ -106,6 +109,9 @@ class BuiltinDriver:
         )
         self._starts = GroupCommitter(
             self._change, operations.MigrationLimits, operations.start_migrations
+        )
+        self._copies_ahead = GroupCommitter(
+            self._change, dict[str, float], operations.start_copies_ahead
         )
         self._cordons = Batcher(self._change_cordons)
         self._exchanges = Batcher(self._apply_exchanges, max_size=_MAX_EXCHANGE_BATCH_SIZE)
@@ -159,9 +165,8 @@ class BuiltinDriver:
             unreachable_only,
         )
         members = [Member(*row) for row in rows]
-        if all(member.reachable for member in members):
-            return members
-        retired = await self._leftovers.retire_members()
+        nodes = {member.node for member in members if not member.reachable}
+        retired = await self._leftovers.retire_members(nodes)
         return [member for member in members if member.incarnation not in retired]
 
     async def get_version(self) -> CloudVersion:
@@ -170,7 +175,10 @@ class BuiltinDriver:
 
     async def set_cap(self, release: str) -> None:
         with _convert_refusal("member_version_mismatch"):
-            async with self._change() as connection:
+            async with (
+                self._change() as connection,
+                operations.cancel_unsupported_copies(connection),
+            ):
                 await release_names.move_cap(connection, release)
         await wait_for_acknowledgements(self._database, self._nodes, self._change)
         with _convert_refusal("member_unreachable"):
@@ -204,6 +212,16 @@ class BuiltinDriver:
         await self._change_cordon(CordonChange(node, owner, False, preferred))
         self._probes.resume_node(node)
 
+    async def exchange_cordons(
+        self, released: Mapping[str, bool | None], added: Sequence[str], owner: str
+    ) -> dict[str, Host]:
+        """Concurrent calls share a transaction."""
+        hosts = await run_concurrently(
+            *(self.uncordon(name, owner, preferred=value) for name, value in released.items()),
+            *(self.cordon(name, owner) for name in added),
+        )
+        return {host.name: host for host in hosts if host}
+
     async def set_preferred(self, hosts: Collection[str]) -> None:
         async with self._change() as connection:
             await operations.set_preferred(connection, hosts)
@@ -234,6 +252,9 @@ class BuiltinDriver:
 
     async def collect_evidence(self, nodes: Sequence[Node]) -> list[Sample]:
         return await self._probes.collect([node.name for node in nodes])
+
+    async def check_migration(self, host: str, peers: Sequence[str]) -> list[Blocker] | None:
+        return await self._probes.check_migration(host, peers)
 
     async def stop_evidence(self) -> None:
         await self._probes.stop()
@@ -272,6 +293,18 @@ class BuiltinDriver:
     ) -> None:
         limits = (link_mib_per_s, max_throttle_ratio)
         await self._starts.commit_change(lambda batch: batch.setdefault(migration_id, limits))
+
+    async def find_copy_ahead_obstacle(self) -> str:
+        async with self._database.transaction() as connection:
+            return await operations.find_copy_ahead_obstacle(connection)
+
+    async def copy_ahead(self, migration_id: str, link_mib_per_s: float) -> None:
+        try:
+            await self._copies_ahead.commit_change(
+                lambda batch: batch.setdefault(migration_id, link_mib_per_s)
+            )
+        except operations.CopyAheadRefusedError as error:
+            raise BlockedError(Blocker("step_failed", migration_id, str(error))) from None
 
     async def cancel_migration(self, migration_id: str) -> None:
         async with self._change() as connection:
@@ -334,7 +367,7 @@ class BuiltinDriver:
         self._changed.set()
 
     async def _wait_for_batches(self) -> None:
-        for batches in (self._starts, self._cordons, self._exchanges):
+        for batches in (self._starts, self._copies_ahead, self._cordons, self._exchanges):
             await batches.wait_until_idle()
 
     async def _change_cordon(self, change: CordonChange) -> Host | None:
@@ -346,12 +379,12 @@ class BuiltinDriver:
         self, key: tuple[int, str | None], changes: list[CordonChange]
     ) -> list[Host | None]:
         epoch, are_hosts = key[0], key[1] is None
-        lock_sql = cordons.format_cordon_locks(changes, are_hosts=are_hosts)
+        sql = cordons.format_cordon_changes(changes, are_hosts=are_hosts)
         names = [change.node for change in changes if change.is_cordoned]
         # Not autocommit: a statement that the network delays would undo a later change. A delayed
         # COMMIT holds the node's lock, so a retry waits for its outcome.
-        async with self._change(OPERATION_TIMEOUT_S, first_sql=lock_sql, epoch=epoch) as connection:
-            await cordons.set_cordons(connection, changes, are_hosts=are_hosts)
+        async with self._change(OPERATION_TIMEOUT_S, first_sql=sql, epoch=epoch) as connection:
+            cordons.notify_at_commit(connection, changes, are_hosts=are_hosts)
             hosts = await ledger.load_hosts(connection, names) if names else []
         hosts_by_name = {host.name: host for host in hosts}
         return [hosts_by_name.get(change.node) for change in changes]
@@ -388,7 +421,7 @@ class BuiltinDriver:
 
 
 def _describe_migration(row: MigrationRow) -> Migration:
-    return Migration(
+    migration = Migration(
         Move(row.id, row.guest_id, row.source, row.destination),
         operations.get_migration_state(row),
         row.copied_mib,
@@ -397,6 +430,10 @@ def _describe_migration(row: MigrationRow) -> Migration:
         row.detail,
         has_switched=row.phase in ("switched", "completed"),
     )
+    if row.is_ahead:
+        fields = msgspec.structs.asdict(migration)
+        return MigrationAhead(**fields, is_idle=row.phase == "idle_ahead")
+    return migration
 
 
 @contextlib.contextmanager

@@ -15,8 +15,9 @@ from hitless.rpc.tls import follow_certificate
 from hitless_cloud.failover.config import FIXED_PARAMETERS, REPLICATION_USER, AgentConfig
 from hitless_cloud.failover.rules import get_majority
 
+# A large control node's services keep about 90, and twice as many while they switch.
+_CONNECTIONS_PER_MEMBER, _MIN_CONNECTION_COUNT = 130, 400
 _DEFAULT_PARAMETERS: dict[str, str | int | float] = {
-    "max_connections": 400,
     "jit": "off",
     "timezone": "UTC",
     "log_timezone": "UTC",
@@ -37,6 +38,11 @@ _DEFAULT_PARAMETERS: dict[str, str | int | float] = {
     "tcp_keepalives_count": 5,
     "tcp_user_timeout": 10_000,
 }
+
+
+def _get_parameters(config: AgentConfig) -> dict[str, str | int | float]:
+    connection_count = max(_CONNECTIONS_PER_MEMBER * len(config.members), _MIN_CONNECTION_COUNT)
+    return {**_DEFAULT_PARAMETERS, "max_connections": connection_count, **config.parameters}
 
 
 def _quote(value: object) -> str:
@@ -110,7 +116,7 @@ class Settings:
     def write(self) -> bool:
         """Return whether PostgreSQL needs a reload."""
         config = self._config
-        values: dict[str, object] = {**_DEFAULT_PARAMETERS, **config.parameters}
+        values: dict[str, object] = {**_get_parameters(config)}
         values[WAIT_REASON_SETTING] = self.wait_reason
         # So that PostgreSQL loads a renewed certificate.
         values["hitless.certificate_digest"] = self._copy_certificate()
@@ -142,7 +148,7 @@ class Settings:
 
     def list_arguments(self, replay_limits: Mapping[str, int]) -> list[str]:
         config = self._config
-        configured = _DEFAULT_PARAMETERS | config.parameters
+        configured = _get_parameters(config)
         limits = {
             name: max(int(configured.get(name, 0)), least) for name, least in replay_limits.items()
         }

@@ -45,6 +45,7 @@ U32 = struct.Struct("=I")
 _MESSAGE_HEADER = struct.Struct("=IHHII")  # Length, type, flags, sequence number, port.
 _ATTRIBUTE_HEADER = struct.Struct("=HH")
 _ERROR_CODE = struct.Struct("=i")
+_MIN_MESSAGE_BYTES = _MESSAGE_HEADER.size + _ERROR_CODE.size
 _NLMSG_ERROR = 2
 _NLMSG_DONE = 3
 _NLM_F_DUMP_INTR = 0x10
@@ -144,25 +145,33 @@ class Netlink:
         """Return the payloads of a dump, repeating it if a concurrent change interrupted it."""
         for _ in range(_MAX_DUMP_ATTEMPTS):
             self.socket.send(_pack_message(Message(kind, 0, payload), NLM_F_DUMP))
-            replies: list[Message] = []
-            while not replies or replies[-1].kind not in (_NLMSG_DONE, _NLMSG_ERROR):
-                replies.extend(self._receive())
-            _check_code(kind, _get_code(replies[-1]))
-            if not any(reply.flags & _NLM_F_DUMP_INTR for reply in replies):
-                return [reply.payload for reply in replies[:-1]]
+            payloads: list[bytes] = []  # No Message, which the garbage collector would track.
+            reply_kind = all_flags = 0
+            while reply_kind not in (_NLMSG_DONE, _NLMSG_ERROR):
+                for fields in split_messages(self.socket.recv(_RECEIVE_BYTES)):
+                    reply_kind, flags, reply_payload, _ = fields
+                    all_flags |= flags
+                    payloads.append(reply_payload)
+            _check_code(kind, _get_code(Message(reply_kind, 0, payloads.pop())))
+            if not all_flags & _NLM_F_DUMP_INTR:
+                return payloads
         raise InterruptedError(f"netlink dump type {kind}: interrupted {_MAX_DUMP_ATTEMPTS} times")
 
     def _receive(self, receive_flags: int = 0) -> Iterator[Message]:
-        content = self.socket.recv(_RECEIVE_BYTES, receive_flags)
-        offset = 0
-        while offset < len(content):
-            (length,) = U32.unpack(content[offset : offset + 4].ljust(4, b"\0"))
-            if not _MESSAGE_HEADER.size + _ERROR_CODE.size <= length <= len(content) - offset:
-                raise OSError(f"netlink message of length={length} at {offset} of {len(content)}")
-            _, kind, flags, _, port_id = _MESSAGE_HEADER.unpack_from(content, offset)
-            payload = content[offset + _MESSAGE_HEADER.size : offset + length]
-            yield Message(kind, flags, payload, port_id)
-            offset += (length + 3) & ~3
+        return map(Message._make, split_messages(self.socket.recv(_RECEIVE_BYTES, receive_flags)))
+
+
+def split_messages(datagram: bytes) -> Iterator[tuple[int, int, bytes, int]]:
+    """Yield the fields of each Message."""
+    offset, size, header_size = 0, len(datagram), _MESSAGE_HEADER.size
+    while offset < size:
+        if size - offset < _MIN_MESSAGE_BYTES:
+            raise OSError(f"netlink message at {offset} of {size} is truncated")
+        length, kind, flags, _, port_id = _MESSAGE_HEADER.unpack_from(datagram, offset)
+        if not _MIN_MESSAGE_BYTES <= length <= size - offset:
+            raise OSError(f"netlink message of length={length} at {offset} of {size}")
+        yield kind, flags, datagram[offset + header_size : offset + length], port_id
+        offset += (length + 3) & ~3
 
 
 def _get_code(reply: Message) -> int:

@@ -5,6 +5,7 @@ import ctypes
 import os
 import stat
 
+from hitless_cloud.linux.nftables_commits import CommitFeed, read_port_id
 from hitless_cloud.linux.nftables_netlink import NftablesError, NftablesNetlink
 
 _MAX_ERROR_LENGTH = 500
@@ -31,12 +32,19 @@ class Nftables:
         self._context = ctypes.c_void_p(library.nft_ctx_new(0))
         library.nft_ctx_buffer_error(self._context)
         self.netlink = NftablesNetlink()
+        self.commits = CommitFeed(self.netlink.get_commit_count)
         sockets = _list_sockets()
         self.socket_descriptors = [sockets[inode] for inode in sockets.keys() - earlier_sockets]
 
     def close(self) -> None:
         self._library.nft_ctx_free(self._context)
         self.netlink.close()
+        self.commits.close()
+
+    def rule_out_foreign_changes(self, name: str, commit_count: int) -> bool:
+        """See `CommitFeed.rule_out_changes`."""
+        own_ports = set(map(read_port_id, self.socket_descriptors)) - {0}  # 0 is the kernel.
+        return self.commits.rule_out_changes(name.encode(), commit_count, own_ports)
 
     def commit(self, commands: list[str]) -> None:
         """Apply all of `commands` atomically, or none of them."""

@@ -43,7 +43,7 @@ class HypervisorConfig(Strict, frozen=True):
     # Separate sets keep guests from waiting behind real-time threads. With hundreds of hypervisors
     # on one machine that cuts the p99 round trip from 100 to 10 ms
     # (journal/measurements/cpu-scheduling.md). A host with one hypervisor seldom needs them, so by
-    # default each process inherits its CPUs.
+    # default each process inherits its CPUs. Set them where guests saturate the CPUs.
     cpus: tuple[CpuNumber, ...] = ()
     guest_cpus: tuple[CpuNumber, ...] = ()
 

@@ -14,7 +14,8 @@ from hitless_cloud.compat.membership import HostHeartbeat
 
 WATCH_TIMEOUT_S = 10.0
 BYTES_PER_GB = 10**9
-ABORTED_CODE = "migration_aborted"  # The error for an `UnlistedCopy` whose migration has ended so.
+# The errors for an `UnlistedCopy` whose migration has finished, by its phase.
+ABORTED_CODE, COMPLETED_CODE = "migration_aborted", "migration_completed"
 # After the database has lost commits, revisions jump by about this much: more than they ever count.
 REVISION_STEP = 1 << 32
 
@@ -41,7 +42,8 @@ class MigrationSpec(Strict, frozen=True):
     copying    the source copies and alone decides; it reports "switched" or "aborted"
     switched   the guest's row names the destination; the source forwards packets
     completed  every network node confirmed the route; both ends clean up and report "finished"
-    aborting   cancellation was requested; the source answers "aborted", or "switched" if too late
+    aborting   cancellation was requested; the source answers "aborted", or "switched" if too late.
+               A destination that can never run the guest answers "aborted", reason "cancelled"
     aborted    the source will never switch; both ends clean up and report "finished"
     """
 
@@ -71,6 +73,8 @@ class HostState(Strict, frozen=True):
     revision: int
     guests: tuple[GuestSpec, ...]
     erased_volumes: tuple[VolumeSpec, ...] = ()  # Deleted volumes whose data this host discards.
+    # Its outgoing migrations that may copy, but not yet switch. Version 5 has the first.
+    ahead_migration_ids: tuple[str, ...] = ()
 
 
 class WatchHost(Request[HostState], frozen=True):
@@ -79,6 +83,8 @@ class WatchHost(Request[HostState], frozen=True):
 
 
 class MigrationReport(Strict, frozen=True):
+    """A "listening" destination waits for the copy, and such a source for its release."""
+
     migration_id: str
     status: Literal["listening", "copying", "switched", "aborted", "finished"]
     copied_mib: float = 0
@@ -118,7 +124,7 @@ class UnlistedGuest(Strict, frozen=True):
 
 
 class UnlistedCopy(Strict, frozen=True):
-    """An incoming guest that the desired state does not list."""
+    """A guest that is in a migration which the desired state does not list."""
 
     guest_id: str
     migration_id: str

@@ -14,6 +14,7 @@ from hitless_cloud.services.service import ControlBase
 from hitless_cloud.services.store import expiry, migrations, routes, scheduling
 from hitless_cloud.services.store.fleet_view import STARTING_GUESTS_SQL, FleetView, PendingGuest
 from hitless_cloud.services.store.ledger import SCHEDULER_CHANNEL
+from hitless_cloud.services.store.lost_peers import LostPeers
 from hitless_cloud.services.store.transactions import SHARED_LOCK_SQL, LedgerChange, change_ledger
 
 RECHECK_INTERVAL_S = 1.0  # Finds freed capacity, and work whose notification was lost.
@@ -111,6 +112,8 @@ class Scheduler(ControlBase):
         self.tasks.spawn(_repeat_periodically(pruner.prune_keys, _PRUNE_INTERVAL_S))
         self.tasks.spawn(_repeat_periodically(self._correct_times, RECHECK_INTERVAL_S))
         self.tasks.spawn(_repeat_periodically(self._find_slow_starts, RECHECK_INTERVAL_S))
+        lost_peers = LostPeers(self.database)
+        self.tasks.spawn(_repeat_periodically(lost_peers.release_migrations, RECHECK_INTERVAL_S))
 
     async def stop(self) -> None:
         await self.tasks.cancel()

@@ -92,21 +92,37 @@ class AgentBase(_ServiceBase):
         self.link = ConductorLink(addresses, tls_context, self._registration, codec, client_path)
         self.membership = self.link
         self._may_have_stale_peer = False
+        self._sole_registration: asyncio.Task[object] | None = None
 
     async def prepare(self) -> None:
         self.link.start()
         await wait_for_event(self.link.state_known, self.conductor_wait_s)
 
     async def register(self, *, sole: bool) -> None:
-        if self.config.node.role == "host":  # Elsewhere a start can block for hundreds of ms.
-            boost_for_switch()
         # A refusal stops only a successor: otherwise nothing else would serve the guests.
         if sole:
-            registration = self.tasks.spawn(self.link.register_when_admitted())
-            await asyncio.wait([registration], timeout=self.conductor_wait_s)
+            self.begin_sole_registration()
+            await self.wait_for_sole_registration()
         else:
+            self._boost_host()
             await self.link.register(sole=False)
             self._may_have_stale_peer = self.link.state.floor == self._registration.release
+
+    def begin_sole_registration(self) -> None:
+        self._boost_host()
+        registration = self.tasks.spawn(self.link.register_when_admitted())
+        self._sole_registration = self.tasks.spawn(
+            asyncio.wait([registration], timeout=self.conductor_wait_s)
+        )
+
+    async def wait_for_sole_registration(self) -> None:
+        """Return at most `conductor_wait_s` after `begin_sole_registration`."""
+        if self._sole_registration is not None and not self._sole_registration.done():
+            await asyncio.wait([self._sole_registration])
+
+    def _boost_host(self) -> None:
+        if self.config.node.role == "host":  # Elsewhere a start can block for hundreds of ms.
+            boost_for_switch()
 
     async def retire_peer(self, incarnation: str) -> None:
         await super().retire_peer(incarnation)

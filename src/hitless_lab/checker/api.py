@@ -238,6 +238,12 @@ def check_final_records(timeline: Timeline, faults: FaultModel) -> Iterator[Find
     guest_ids = placements.keys() | timeline.guests.keys() | timeline.guest_processes.keys()
     if timeline.may_end_with_probes:
         guest_ids -= set(history.probe_guest_ids) - timeline.guests.keys()
+    lost_nodes = timeline.list_lost_nodes()
+    guest_ids -= {  # Only its host can confirm the deletion of a probe guest.
+        item.id
+        for item in map(placements.get, set(history.probe_guest_ids) - timeline.guests.keys())
+        if item and item.status == "deleting" and item.host in lost_nodes
+    }
     for guest_id in guest_ids:
         processes = timeline.guest_processes.get(guest_id, [])
         hosts_running = [item.node for item in processes if item.exited is None]

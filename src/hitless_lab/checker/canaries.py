@@ -23,11 +23,15 @@ class DefectAnalysis:
         self._replaced_at = min(
             (item.time for item in history.requests if item.release != release), default=math.inf
         )
+        spared_hosts = set(timeline.run.hosts) - defect.select_hosts(
+            scenario.fleet.host_count, scenario.seed
+        )
         self._exposures: dict[str, Interval] = {}  # When each affected node served the release.
         for item in timeline.list_service_successions():
             process = item.successor
             if (
                 process.release == release
+                and process.node not in spared_hosts
                 and defect.component in ("schema", process.component)
                 and defect.affects_node(*self._get_group(process.node))
             ):
@@ -77,6 +81,10 @@ class DefectAnalysis:
         )
 
     def list_findings(self) -> Iterator[Finding]:
+        if self._defect.delay_s > self._timeline.run.scenario.upgrade.soak_s or (
+            self._defect.host_ratio < 1 and self._list_first_hosts().isdisjoint(self._exposures)
+        ):
+            return  # No canary can show it, so its reach is a figure, and no promise.
         end = self._timeline.run.finished
         for entry in self._timeline.history.journal:
             if isinstance(entry.record, records.ReadyToFinalize) and entry.time < self._replaced_at:
@@ -108,6 +116,14 @@ class DefectAnalysis:
     def _get_group(self, node: str) -> tuple[str, str]:
         run = self._timeline.run
         return run.roles[node], run.scenario.fleet.get_hardware_class(node)
+
+    def _list_first_hosts(self) -> set[str]:
+        """Return the host of each hardware class that changed first."""
+        hosts: dict[tuple[str, str], str] = {}
+        for old, new in sorted(self._timeline.list_service_successions(), key=lambda s: s.time):
+            if new.node in self._timeline.run.hosts and new.release != old.release:
+                hosts.setdefault(self._get_group(new.node), new.node)
+        return set(hosts.values())
 
     def _count_reached_nodes(self) -> Counter[tuple[str, str]]:
         return Counter(map(self._get_group, self._exposures))

@@ -23,8 +23,8 @@ _DISK_KINDS = (ExchangeKind.WRITE_BLOCK, ExchangeKind.READ_BLOCK)
 
 def check_executions(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     """G1."""
-    calls = timeline.history.calls
-    delete_times = {call.server_id: call.scheduled for call in calls if call.kind == "delete"}
+    deletes = (call for call in timeline.history.calls if call.kind == "delete" and call.attempts)
+    delete_times = {call.server_id: call.attempts[0].sent for call in deletes if call.succeeded}
     for guest_id, evidence in timeline.evidence.items():
         if len(evidence.nonces) > 1:
             changed = sorted(evidence.nonces.values())[1]

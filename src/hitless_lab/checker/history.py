@@ -16,7 +16,7 @@ import msgspec
 from hitless.orchestrator.model.records import Entry
 from hitless_lab.cpu_usage import CpuTimes
 from hitless_lab.guest.protocol import FlowCounts
-from hitless_lab.layout import PlannedHost
+from hitless_lab.layout import PlannedGuest, PlannedHost
 from hitless_lab.report import FaultOutcome, StolenPeriod
 from hitless_lab.scenario import Scenario
 
@@ -351,6 +351,16 @@ class OperationRequest(msgspec.Struct, frozen=True):
     time: float
 
 
+class CalendarStart(msgspec.Struct, frozen=True):
+    """What the scenario's `[calendar]` refers to."""
+
+    time: float  # Of the first `apply`.
+    named_guests: dict[str, PlannedGuest]  # By ID.
+
+    def list_guest_ids(self) -> dict[str, str]:
+        return {guest.name: guest_id for guest_id, guest in self.named_guests.items()}
+
+
 class Run(msgspec.Struct):
     scenario: Scenario
     roles: dict[str, str]  # By node.
@@ -369,6 +379,7 @@ class History(msgspec.Struct):
     format_version: Literal[1] = 1
     run: Run | None = None
     requests: list[OperationRequest] = []
+    calendar_starts: list[CalendarStart] = []  # At most one.
     faults: list[Fault] = []
     journal: list[Entry] = []  # The orchestrator's claims, which the other evidence must confirm.
     journal_receipts: list[tuple[int, float]] = []  # When each sequence arrived on the live feed.

@@ -20,6 +20,7 @@ MAX_RETRY_DURATION_S = 30.0
 MAX_CREATE_DURATION_S = 60.0
 MAX_PAUSE_REACTION_S = 30.0
 MAX_TAKEOVER_S = 5.0
+REPORT_DELAY_S = 2.0  # From a check that fails until its pause is journaled.
 
 SAMPLING_INTERVAL_S = 0.01  # Of the guest's clock, and of probes from another guest.
 DISK_READ_INTERVAL_S = 0.05

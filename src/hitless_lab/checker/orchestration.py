@@ -4,10 +4,17 @@ import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
+from hitless.orchestrator.model import records
+from hitless_lab.checker.deferrals import find_last_deferral, get_reboot_deadline
 from hitless_lab.checker.faults import FaultModel
 from hitless_lab.checker.findings import Finding, describe_missed_deadline
 from hitless_lab.checker.history import Process
-from hitless_lab.checker.limits import MAX_PAUSE_REACTION_S, MAX_TAKEOVER_S, MAX_WRITE_OUTAGE_S
+from hitless_lab.checker.limits import (
+    MAX_PAUSE_REACTION_S,
+    MAX_TAKEOVER_S,
+    MAX_WRITE_OUTAGE_S,
+    REPORT_DELAY_S,
+)
 from hitless_lab.checker.timeline import (
     RESTART_TIMEOUT_S,
     Interval,
@@ -20,8 +27,8 @@ from hitless_lab.checker.timeline import (
     get_lifetime,
     overlaps_any,
 )
+from hitless_lab.defects.model import resolve_defect
 
-_REPORT_DELAY_S = 2.0  # From a check that fails until its pause is journaled.
 # The manifests' start_timeout_s, and the time until the node agent has replaced the process.
 _MAX_START_DURATION_S = 30 + RESTART_TIMEOUT_S
 _COMPONENTS = {
@@ -165,7 +172,16 @@ def check_effects(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
         maintenances = timeline.maintenances.get(event.node, [])
         started = max((item.start for item in maintenances if item.start <= event.time), default=0)
         # By its maintenance: a rollback lets the upgrade's reboot finish, and then reboots again.
-        key = (_get_operation_index(timeline, event.time), event.node, f"{started}")
+        # That reboot may even begin after the rollback's start, so its intent dates it.
+        intent_times = (
+            entry.time
+            for entry in timeline.entries
+            if isinstance(action := entry.record, records.ActionStarted)
+            and (action.node, action.action) == (event.node, "reboot")
+            and started <= entry.time <= event.time
+        )
+        requested = max(intent_times, default=event.time)
+        key = (_get_operation_index(timeline, requested), event.node, f"{started}")
         total_key = (_get_operation_index(timeline, started), event.node, "reboot")
         counts[key] += 1
         counts[total_key] += key[0] == total_key[0]
@@ -240,9 +256,9 @@ def check_order(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
     upgrade, run = timeline.run.scenario.upgrade, timeline.run
     groups: dict[tuple[str, int], list[Interval]] = defaultdict(list)
     for item in timeline.list_maintenances("host"):
-        groups["hosts", upgrade.max_hosts_in_maintenance].append(item.interval)
+        groups["hosts", upgrade.max_hosts_in_maintenance] += item.list_slot_intervals()
         if limit := upgrade.max_hosts_in_maintenance_per_rack:
-            groups[f"hosts of {run.hosts[item.node].rack}", limit].append(item.interval)
+            groups[f"hosts of {run.hosts[item.node].rack}", limit] += item.list_slot_intervals()
     for role in ("control", "network"):
         groups[f"{role} nodes", 1] = [item.interval for item in timeline.list_maintenances(role)]
     for (name, limit), intervals in groups.items():
@@ -284,7 +300,7 @@ def _list_active_actions(timeline: Timeline, node: str, time: float) -> list[str
     return [
         fault.action
         for fault in timeline.history.faults
-        if node in fault.nodes and get_fault_window(fault, _REPORT_DELAY_S).contains(time)
+        if node in fault.nodes and get_fault_window(fault, REPORT_DELAY_S).contains(time)
     ]
 
 
@@ -293,12 +309,17 @@ def _is_restoration(timeline: Timeline, maintenance: Maintenance) -> bool:
     operations = [item for item in timeline.operations if item.start <= maintenance.start]
     if not (maintenance.follows_harm and operations and operations[-1].direction == "upgrade"):
         return False
-    period = maintenance.interval.widen(timeline.tolerance_s)
+    period, release = maintenance.interval.widen(timeline.tolerance_s), operations[-1].release
+    defect = resolve_defect(timeline.run.scenario.upgrade.defect)
+    # The defective service can exit and restart until its switch. O1 judges that restart.
+    defective_service = (defect.component, release) if defect else None
     are_restored = [
-        item.predecessor.release == operations[-1].release
+        item.predecessor.release == release
         and _is_older(timeline, item.successor, item.predecessor)
         for item in timeline.list_service_successions()
-        if item.successor.node == maintenance.node and period.contains(item.time)
+        if item.successor.node == maintenance.node
+        and period.contains(item.time)
+        and any((process.component, process.release) != defective_service for process in item)
     ]
     return bool(are_restored) and all(are_restored)
 
@@ -346,6 +367,12 @@ def _check_reaction(
         operation = timeline.operations[_get_operation_index(timeline, reported)]
         start = max(causes[-1].started, operation.start)
         is_first = reported == pause.start  # A later blocker adds to a pause that is reported.
+        is_deferred, deferral_time = find_last_deferral(timeline, node, reported)
+        if is_deferred:  # The deferral has reported it, until it is undone.
+            reported = deferral_time
+            start = max(start, get_reboot_deadline(timeline, node, reported))
+        else:
+            start = max(start, deferral_time)
         if is_first and reported > database.postpone_deadline(start, MAX_PAUSE_REACTION_S):
             yield Finding("O4", reported, f"{subject} was reported after {reported - start:.0f} s")
         only_reason = all(other == reason for other, _ in pause.blockers)
@@ -390,6 +417,23 @@ def check_outcome(timeline: Timeline, faults: FaultModel) -> Iterator[Finding]:
                 yield Finding(promise, operation.end, f"{detail} after the {operation.direction}")
     if run.final_state in ("finalized", "rolled_back") and timeline.operations:
         yield from _check_final_processes(timeline)
+    elif run.final_state == "paused" and timeline.pauses:
+        yield from _check_eligible_hosts(timeline)
+
+
+def _check_eligible_hosts(timeline: Timeline) -> Iterator[Finding]:
+    """A run that ends waiting for deferred hosts has changed each one without a lasting fault."""
+    run, release = timeline.run, timeline.operations[-1].release
+    is_waiting = any(
+        reason == "member_version_mismatch" for reason, _ in timeline.pauses[-1].blockers
+    )
+    if not (is_waiting and run.scenario.upgrade.max_deferred_hosts):
+        return
+    running = {(p.node, p.component, p.release) for p in timeline.history.processes if not p.exited}
+    for node in sorted(run.hosts.keys() - timeline.list_lost_nodes()):
+        for component in _COMPONENTS["host"]:
+            if (node, component, release) not in running:
+                yield Finding("S1", run.finished, f"{node}/{component} lacks release {release}")
 
 
 def _check_final_processes(timeline: Timeline) -> Iterator[Finding]:

@@ -2,9 +2,11 @@
 
 import bisect
 import itertools
+import math
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from hitless_lab.checker.copies_ahead import list_copy_periods
 from hitless_lab.checker.coverage import MAX_DISK_READ_INTERVAL_S, NEW_GUEST_GRACE_S, ProbeCoverage
 from hitless_lab.checker.faults import FaultModel
 from hitless_lab.checker.findings import MISSING_EVIDENCE, Delay, Finding
@@ -113,6 +115,7 @@ class PauseAnalysis:
         self.coverage = ProbeCoverage(timeline, faults)
         self._timeline = timeline
         self._faults = faults
+        self._copy_periods = list_copy_periods(timeline)
         self._peer_samples: dict[str, list[tuple[str, Interval, float]]] = {}
         for guest_id, evidence in timeline.evidence.items():
             for interval, _, sample in list_status_periods(evidence.statuses):
@@ -194,6 +197,13 @@ class PauseAnalysis:
                 if present.overlaps(*item):
                     window = Interval(max(item.start, present.start), min(item.end, present.end))
                     pauses += self._list_long_stalls(guest_id, window, exempt)
+            for item in self._copy_periods[host]:  # No switchover excuses a pause before the drain.
+                if probed.overlaps(*item):
+                    window = Interval(max(item.start, probed.start), min(item.end, probed.end))
+                    excuses = self._faults.get_network_windows(guest_id)
+                    excuses += [m for m in migrations if m.contains(present.start)]  # Its arrival.
+                    excuses.append(Interval(item.end, math.inf))
+                    pauses += self._list_long_stalls(guest_id, window, excuses)
             if pauses := [item for item in pauses if item.duration_s > MAX_HANDOFF_PAUSE_S]:
                 pause_s, time, source, _ = max(pauses)
                 last_time, delays = max(x.time for x in pauses), tuple(x.delay for x in pauses)

@@ -76,7 +76,7 @@ def _check_installed_rules(
         processes = timeline.guest_processes.get(guest_id, [])
         hosts = [item.node for item in processes if item.exited is None]
         in_transition = guest_id in unknown_ids or deleted_at.get(guest_id, 0) > settled_before
-        in_transition |= guest_id in timeline.migrating_guest_ids
+        in_transition |= guest_id in timeline.open_moves
         if in_transition or len(hosts) != (0 if guest_id in deleted_at else 1):  # See A2.
             ignored_addresses |= {guest.address, guest.floating_address}
         elif hosts:

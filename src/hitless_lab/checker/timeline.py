@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hitless.orchestrator.driver import Move
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.plan import Direction
 from hitless.protocol.installation import is_hitless_release
@@ -20,8 +21,10 @@ RESTART_TIMEOUT_S = 10  # From a fault's end until the node agent has replaced w
 STOPPING_ACTIONS = ("sigkill", "sigstop", "power_loss")
 ORDERLY_ACTIONS = ("reboot", "restart_with_release")  # On a host, guests must not notice these.
 PARTITIONS = ("partition_control_network", "partition_network")
+REBOOT_ACTIONS = ("fail_reboot", "extend_reboot")
 # The services of an added host exit if their release is too old to register.
 _PROCESS_ENDING_ACTIONS = (*STOPPING_ACTIONS, *ORDERLY_ACTIONS, "fill_disk", "add_host")
+_POWER_OFF_DELAY_S = 1.0  # From the fault's start.
 
 
 class Interval(NamedTuple):
@@ -83,6 +86,12 @@ class Maintenance:
     failure_times: list[float] = dataclasses.field(default_factory=list)  # One for each attempt.
     last_action_started: float = 0
     follows_harm: bool = False  # A soak has named the node, which has not been restored since.
+    slot_releases: list[Interval] = dataclasses.field(default_factory=list)  # The host was lost.
+
+    def list_slot_intervals(self) -> list[Interval]:
+        times = [self.start, *itertools.chain.from_iterable(self.slot_releases), self.end]
+        pairs = zip(times[::2], times[1::2], strict=True)
+        return [Interval(start, min(end, self.end)) for start, end in pairs if start < self.end]
 
     def add_failure(self, time: float) -> None:
         if not self.failure_times or self.failure_times[-1] < self.last_action_started:
@@ -138,7 +147,7 @@ class Timeline:
         self.operations: list[OperationPeriod] = []
         self.soak_s = 0.0
         self._removals: dict[str, float] = {}  # When each "NODE" or "NODE/COMPONENT" was removed.
-        self.migrating_guest_ids: set[str] = set()  # At the end of the run.
+        self.open_moves: dict[str, Move] = {}  # By guest, at the end of the run.
         self.entries = list(_correct_clock_skew(history))
         self._read_journal()
         periods: list[PausePeriod | OperationPeriod] = [*self.pauses, *self.operations]
@@ -162,7 +171,8 @@ class Timeline:
             if process.guest_id in probe_ids:
                 self.probe_processes.append(process)
             elif process.guest_id:
-                self.guest_processes[process.guest_id].append(process)
+                if not self._is_stranded_copy(process):
+                    self.guest_processes[process.guest_id].append(process)
                 self.host_processes[process.node].append(process)
             else:
                 services[process.node, process.component].append(process)
@@ -179,12 +189,30 @@ class Timeline:
             and (guest_id not in self.evidence or item.time < self.evidence[guest_id].stopped_at)
         ]
 
+    def _is_stranded_copy(self, process: Process) -> bool:
+        """Whether it waits for a source that has lost power for good, and has never answered."""
+        move, evidence = self.open_moves.get(process.guest_id), self.evidence.get(process.guest_id)
+        if not (move and evidence and process.node == move.destination and process.exited is None):
+            return False
+        return any(
+            (fault.action, fault.ended) == ("power_loss", None)
+            and move.source in fault.nodes
+            and all(item.time < fault.started + _POWER_OFF_DELAY_S for item in evidence.statuses)
+            for fault in self.history.faults
+        )
+
     def format_time(self, time: float) -> str:
         return f"{time - self.run.started:.2f} s"
 
     def get_removal_time(self, node: str, component: str) -> float:
         """Return when an operator removed that member or its node, or infinity."""
         return min(self._removals.get(name, math.inf) for name in (node, f"{node}/{component}"))
+
+    def list_lost_nodes(self) -> set[str]:
+        """Return the nodes that a fault keeps down or cut off until the end of the run."""
+        actions = (*STOPPING_ACTIONS, *PARTITIONS, "fail_reboot")
+        faults = (item for item in self.history.faults if item.action in actions)
+        return {node for item in faults if item.ended is None for node in item.nodes}
 
     def get_final_schema_sample(self) -> SchemaSample | None:
         """Return None if the database did not answer after the load had stopped."""
@@ -239,7 +267,17 @@ class Timeline:
             ):
                 # A killed process is restarted, although an idle successor may be waiting.
                 healed = max(exited, (fault.ended or 0) if fault else 0)
-                restart = Interval(exited, healed + (RESTART_TIMEOUT_S if fault else 2))
+                deadlines = [healed + (RESTART_TIMEOUT_S if fault else 2)]
+                if fault and fault.component == "node_agent":
+                    # That ends no service. One that exits in a successful switch is replaced in it.
+                    deadlines += [
+                        item.end
+                        for item in maintenances
+                        if item.switches
+                        and item.interval.contains(exited)
+                        and not item.failure_times
+                    ]
+                restart = Interval(exited, min(deadlines))
                 candidates.sort(
                     key=lambda item: (
                         not (
@@ -271,9 +309,9 @@ class Timeline:
                         maintenance.follows_harm = node in harmed_nodes
                         self.maintenances[node].append(maintenance)
                 case records.MigrationStarted(move=move):
-                    self.migrating_guest_ids.add(move.guest_id)
+                    self.open_moves[move.guest_id] = move
                 case records.MigrationFinished(move=move):
-                    self.migrating_guest_ids.discard(move.guest_id)
+                    self.open_moves.pop(move.guest_id, None)
                 case records.ManualCommand(
                     command="host remove requested" | "host remove" | "member remove" as command,
                     subject=subject,
@@ -301,6 +339,10 @@ class Timeline:
                     current.add_failure(entry.time)
                 if action in ("switch", "restore") and switches:
                     switches[-1] = Interval(switches[-1].start, entry.time)
+            case records.SlotReleased():
+                current.slot_releases.append(Interval(entry.time, current.end))
+            case records.SlotAcquired():
+                current.slot_releases[-1] = Interval(current.slot_releases[-1].start, entry.time)
             case records.NodeFailed():
                 current.add_failure(entry.time)
             case records.MaintenanceEnded():

@@ -6,7 +6,10 @@ from collections import Counter
 from hitless_lab.checker import (
     api,
     bulk,
+    calendar,
     capacity,
+    copies_ahead,
+    deferrals,
     guests,
     linearizability,
     machines,
@@ -46,8 +49,12 @@ CHECKS = (
     orchestration.check_takeovers,
     orchestration.check_order,
     orchestration.check_pauses,
+    deferrals.check_deferrals,
+    deferrals.check_slot_releases,
     orchestration.check_outcome,
+    calendar.check_calendar,
     capacity.check_capacity,
+    copies_ahead.check_copies_ahead,
     probe_guests.check_probe_guests,
 )
 

@@ -12,7 +12,9 @@ from hitless_lab.description import LabError
 _MAIN_GUARD = b'if __name__ == "__main__":\n'
 
 
-def inject_defect(files: dict[str, bytes], format_version: int, defect: Defect) -> None:
+def inject_defect(
+    files: dict[str, bytes], format_version: int, defect: Defect, hosts: frozenset[str]
+) -> None:
     if defect.component == "schema":
         if not (steps := [step for step in list_schema_steps(files) if step.phase == "expand"]):
             raise LabError(f"release {format_version} has no expansion for a defect of the schema")
@@ -22,7 +24,7 @@ def inject_defect(files: dict[str, bytes], format_version: int, defect: Defect) 
     with zipfile.ZipFile(io.BytesIO(files[CODE_ARCHIVE])) as archive:
         code = {name: archive.read(name) for name in archive.namelist()}
     package = f"hitless_cloud/releases/v{format_version}"
-    conditions = (defect.role, defect.hardware_class, defect.delay_s)
+    conditions = (defect.role, defect.hardware_class, sorted(hosts), defect.delay_s)
     min_cap = format_version if defect.needs_activation else 0
     runtime = Path(__file__).with_name("runtime.py").read_text()
     source = f"{runtime}\nrun_service = wrap_service(*{conditions}, {min_cap})\n{defect.source}"

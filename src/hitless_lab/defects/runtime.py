@@ -21,7 +21,7 @@ active = threading.Event()  # Set while the process serves, and the defect's con
 
 
 def wrap_service(
-    role: str | None, hardware_class: str | None, delay_s: float, min_cap: int
+    role: str | None, hardware_class: str | None, hosts: list[str], delay_s: float, min_cap: int
 ) -> Callable[..., None]:
     """Return a `run_service` that maintains `active`."""
 
@@ -42,7 +42,12 @@ def wrap_service(
                 active.set()
             threading.Thread(target=follow_cap, args=(service,), daemon=True).start()
 
-        if role in (None, node["role"]) and hardware_class in (None, node.get("hardware_class")):
+        is_spared = node["role"] == "host" and node["name"] not in hosts
+        if (
+            role in (None, node["role"])
+            and hardware_class in (None, node.get("hardware_class"))
+            and not is_spared
+        ):
             service.register = register_and_follow
         return service
 

@@ -93,7 +93,8 @@ class FaultInjector:
             self._report_progress(f"Fault {fault.id} ended")
 
         duration_s = fault.restart_after_s if fault.duration_s is None else fault.duration_s
-        return Injection(nodes[0].name if nodes else "", component, heal_and_record, duration_s)
+        name, *other_names = [node.name for node in nodes] or [""]
+        return Injection(name, component, heal_and_record, duration_s, other_names)
 
     def _finish_now(
         self, fault: Fault, nodes: Sequence[LabNode] = (), component: str = ""

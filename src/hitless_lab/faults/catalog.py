@@ -1,4 +1,4 @@
-"""The faults of a run: the scenario's own, and those that `[random_faults]` draws from the seed."""
+"""The faults of a run: the scenario's own, and those that its seed draws."""
 
 import random
 from typing import Any
@@ -16,7 +16,30 @@ _Choice = tuple[Action, Target, dict[str, Any]]
 
 
 def list_faults(scenario: Scenario) -> list[Fault]:
-    return [*map(_advance_trigger, scenario.faults), *_draw_faults(scenario)]
+    reboot_faults = [
+        Fault(
+            f"reboot-of-host-{index}",
+            Trigger("upgrade_started"),
+            "fail_reboot" if delay_s is None else "extend_reboot",
+            Target(host=index),
+            delay_s,
+        )
+        for index, delay_s in draw_reboot_delays_s(scenario).items()
+    ]
+    return [*map(_advance_trigger, scenario.faults), *reboot_faults, *_draw_faults(scenario)]
+
+
+def draw_reboot_delays_s(scenario: Scenario) -> dict[int, float | None]:
+    """Return the delays of `[reboot_faults]` by host index. A host with None never returns."""
+    settings, generator = scenario.reboot_faults, random.Random(f"reboots-{scenario.seed}")
+    ranges = scenario.fleet.reboot_required_ranges
+    indexes = sorted({index for first, last in ranges for index in range(first, last + 1)})
+    generator.shuffle(indexes)
+    lost_count = round(settings.lost_ratio * len(indexes))
+    late_indexes = indexes[lost_count:][: round(settings.late_ratio * len(indexes))]
+    return dict.fromkeys(indexes[:lost_count]) | {
+        index: round(generator.uniform(*settings.late_range_s), 1) for index in late_indexes
+    }
 
 
 def _advance_trigger(fault: Fault) -> Fault:

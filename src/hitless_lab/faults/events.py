@@ -60,6 +60,8 @@ class EventTranslator:
                 return [LabEvent("contract_committed", component=ORCHESTRATOR)]
             case records.MaintenanceStarted(node, "host", "reboot" | "partial_drain"):
                 return [LabEvent("drain_started", node, "", 0, self._list_components("host"))]
+            case records.CopyAheadStarted(node):
+                return [LabEvent("copy_ahead_started", node, "", 0, self._list_components("host"))]
             case records.MaintenanceEnded(node, "completed"):
                 return self._complete_node(node)
             case records.ActionStarted(node, "switch") if node in self._nodes:

@@ -16,7 +16,7 @@ _RECURRING_EVENTS = frozenset[EventName](
     (
         *("rows_migrated_ratio", "component_done_ratio", "hosts_done_ratio"),
         *("step_effect_observed", "handoff_started", "flow_programming_started"),
-        *("drain_started", "migration_copied_ratio", "reboot_started"),
+        *("copy_ahead_started", "drain_started", "migration_copied_ratio", "reboot_started"),
     )
 )
 _TARGET_POLL_INTERVAL_S = 0.2
@@ -27,6 +27,8 @@ class Injection(NamedTuple):
     component: str = ""
     heal: Callable[[], Awaitable[None]] | None = None
     duration_s: float | None = None  # Until `heal`. None: until `heal_remaining_faults`.
+
+    other_nodes: Sequence[str] = ()  # That the fault hits too.
 
 
 # Returns None if nothing matches the fault's target; the fault then waits for its next event.
@@ -53,6 +55,7 @@ class FaultSchedule:
         self.changed = Signal()
         self.errors: list[str] = []
         self.change_count = 0  # Of injections and heals.
+        self.unhealed_nodes: set[str] = set()  # Of the faults that last until the run ends.
         self._translator = translator
         self._inject_fault = inject_fault
         self._states = {fault.id: _FaultState(fault) for fault in faults}
@@ -142,6 +145,7 @@ class FaultSchedule:
         self._publish_event("fault_started", fault, injection)
         if injection.heal and injection.duration_s is None:
             self._remaining_heals.append(injection.heal)
+            self.unhealed_nodes.update((injection.node, *injection.other_nodes))
             return True
         await asyncio.sleep(injection.duration_s or 0)
         if injection.heal:

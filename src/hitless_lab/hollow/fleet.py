@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import importlib
+import os
 import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -30,6 +31,11 @@ _FIRST_AGENT_PORT = 10_000
 _MAX_HOST_COUNT = 20_000  # Further ports are ephemeral.
 _SETUP_TIMEOUT_S = 300
 _INSERT_BATCH_SIZE = 2000
+# glibc would return each staged bundle's buffers to the kernel, for 900 page faults a host.
+_ALLOCATOR_SETTINGS = {
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(64 << 20),
+}
 _RULE = {"protocol": "tcp", "port_min": 22, "port_max": 22, "source_network": "0.0.0.0/0"}
 
 _INSERT_GUESTS_SQL = f"""
@@ -79,10 +85,15 @@ async def open_base_lab(
 ) -> AsyncIterator[LabDescription]:
     """Start this machine's real nodes."""
     async with open_lab(build_base_scenario(scenario), options) as lab:
-        # The router's kernel answers the gates' TCP probes, as a guest's kernel would.
+        # The router's kernel answers the gates' TCP probes and the network nodes' pings to hosts.
         router = f"--net=/proc/{control.get_supervisor_pid(Path(lab.directory))}/ns/net"
-        route = f"route add local {constants.FLOATING_NETWORK} dev lo"
-        await run_program("nsenter", router, "ip", "-batch", "-", lines=[route])
+        tunnel_addresses = (
+            topology.create_node(Path(), "host", index + 1, 0).addresses["tenant"]
+            for index in range(scenario.fleet.host_count)
+        )
+        destinations = (constants.FLOATING_NETWORK, *tunnel_addresses)
+        routes = [f"route add local {destination} dev lo" for destination in destinations]
+        await run_program("nsenter", router, "ip", "-batch", "-", lines=routes)
         yield lab
 
 
@@ -146,7 +157,7 @@ async def _start_shards(
         with open(path.with_suffix(".log"), "wb") as log:
             pipe = asyncio.subprocess.PIPE
             process = await asyncio.create_subprocess_exec(
-                *command, stdin=pipe, stdout=pipe, stderr=log
+                *command, stdin=pipe, stdout=pipe, stderr=log, env=os.environ | _ALLOCATOR_SETTINGS
             )
         stack.push_async_callback(_kill_process, process)
         processes.append((path, process))

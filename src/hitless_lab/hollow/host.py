@@ -15,13 +15,14 @@ from pathlib import Path
 import msgspec
 import uvloop
 
+from hitless.node.bundle_sharing import READ_METHOD, fetch_chunk
 from hitless.node.certificates.issuance import Credential, issue_certificate, write_credential
 from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import open_bundle
 from hitless.protocol.manifest import Manifest
-from hitless.protocol.node_api import NodeStatus, StepOutcome
-from hitless.protocol.node_messages import NodeRequest
+from hitless.protocol.node_api import NodeRefusedError, NodeStatus, StepOutcome
+from hitless.protocol.node_messages import BundleChunk, BundleRange, NodeRequest
 from hitless.protocol.readiness import ReadinessReport
 from hitless.protocol.supervised import configure_process
 from hitless.protocol.usage import NODE_AGENT
@@ -36,6 +37,7 @@ from hitless_cloud.services.service import AgentBase
 from hitless_lab.hollow.members import HollowMember
 
 _open_bundle = functools.cache(open_bundle)
+_uploads: dict[str, bytes] = {}  # By digest.
 _RELAY_COMPONENT = "compute_agent"
 
 
@@ -67,6 +69,7 @@ class HollowHost:
         self._successors: dict[str, HollowMember] = {}
         self._steps: dict[str, asyncio.Future[StepOutcome]] = {}
         self._header = msgspec.msgpack.encode(None)
+        self._upload_offsets: dict[str, int] = {}  # By digest.
         self._lock = asyncio.Lock()
         self._runtime_directory = directory / node.name
         self._runtime_directory.mkdir()
@@ -78,6 +81,9 @@ class HollowHost:
             self._listener = await serve(listener, self._handle_frame, self._server_context)
 
     async def _handle_frame(self, peer: Peer, frame: Frame) -> bytes:
+        if frame.method == READ_METHOD:
+            part = msgspec.msgpack.decode(frame.body, type=BundleRange)
+            return _uploads[part.digest][part.offset : part.offset + part.size]
         request = msgspec.msgpack.decode(frame.body, type=NodeRequest)
         if frame.method != "query":
             return msgspec.msgpack.encode(await self._dispatch_request(frame.method, request))
@@ -104,8 +110,11 @@ class HollowHost:
             raise RemoteError(node_messages.STALE_EPOCH, message)
         self._epoch, step = request.epoch, self._steps.get(request.step_id)
         match method:
+            case "upload":
+                return await self._append_chunk(request.content)
             case "stage":
-                bundle = _open_bundle(request.content, self._shard.release_key)
+                content = request.content or _uploads[request.name]
+                bundle = _open_bundle(content, self._shard.release_key)
                 self._bundles[bundle.manifest.release] = bundle
                 return None
             case "save_header":
@@ -129,6 +138,21 @@ class HollowHost:
                 )
                 return await asyncio.shield(step)
         raise RemoteError(node_messages.REFUSED, f"a hollow host has no method {method!r}")
+
+    async def _append_chunk(self, content: bytes) -> int:
+        """Every host receives the whole bundle, and the process keeps one copy."""
+        chunk = msgspec.msgpack.decode(content, type=BundleChunk)
+        if chunk.source:
+            try:
+                chunk = await fetch_chunk(chunk, chunk.source, self._client_context)
+            except NodeRefusedError as error:
+                raise RemoteError(node_messages.REFUSED, str(error)) from None
+        offset = self._upload_offsets.get(chunk.digest, 0)
+        if chunk.offset == offset:
+            if len(content := _uploads.get(chunk.digest, b"")) < offset + len(chunk.data):
+                _uploads[chunk.digest] = content[:offset] + chunk.data
+            offset = self._upload_offsets[chunk.digest] = offset + len(chunk.data)
+        return offset
 
     def _get_status(self) -> NodeStatus:
         members = (*self._serving.values(), *self._successors.values())

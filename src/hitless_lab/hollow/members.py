@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import ssl
+from collections.abc import Collection
 
 from hitless.protocol.node_api import ProcessStatus
 from hitless.rpc.peer import RemoteError
@@ -15,7 +16,9 @@ from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationRep
 from hitless_cloud.services.retry import repeat_forever
 
 
-def build_guest_report(host: str, guest: GuestSpec) -> GuestReport:
+def build_guest_report(
+    host: str, guest: GuestSpec, ahead_migration_ids: Collection[str] = ()
+) -> GuestReport:
     """Return what `host` would report once it has done what `guest` asks for."""
     if (migration := guest.migration) is None:
         return GuestReport(guest.guest_id, "deleted" if guest.state == "deleted" else "running")
@@ -27,6 +30,8 @@ def build_guest_report(host: str, guest: GuestSpec) -> GuestReport:
             return GuestReport(guest.guest_id, "incoming", migration=report)
         case "preparing":
             return GuestReport(guest.guest_id, "running")
+        case "copying" if migration_id in ahead_migration_ids:
+            report = MigrationReport(migration_id, "listening")
         case "copying" | "switched":
             report, has_switched = MigrationReport(migration_id, "switched"), True
         case "aborting":
@@ -89,7 +94,10 @@ class HollowMember:
     async def _watch_guests(self) -> None:
         state = await self.link.call(messages.WatchHost(self._revision))
         if state.revision > self._revision:
-            reports = {build_guest_report(self._host, guest) for guest in state.guests}
+            reports = {
+                build_guest_report(self._host, guest, state.ahead_migration_ids)
+                for guest in state.guests
+            }
             self._unsent_guests |= {item.guest_id: item for item in reports - self._guest_reports}
             self._unsent_volume_ids.update(volume.volume_id for volume in state.erased_volumes)
             self._revision, self._guest_reports = state.revision, reports

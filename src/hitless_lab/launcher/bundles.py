@@ -28,7 +28,6 @@ reboot) kill -INT 1 ;;
 esac
 """
 _BOOT_ALLOWANCE_S = 2  # Between the end of reboot_duration_s and the services being ready.
-_REBOOT_TIMEOUT_MARGIN_S = 60
 
 
 def get_bundle_path(description: LabDescription, release: Release) -> Path:
@@ -64,7 +63,9 @@ def _collect_files(description: LabDescription, release: Release) -> dict[str, b
         upgrades_from=sources,
     )
     if (defect := resolve_defect(upgrade.defect)) and release == upgrade.releases[1]:
-        inject_defect(files, upgrade.get_format_version(release), defect)
+        scenario = description.scenario
+        hosts = defect.select_hosts(scenario.fleet.host_count, scenario.seed)
+        inject_defect(files, upgrade.get_format_version(release), defect, hosts)
     return files
 
 
@@ -90,5 +91,5 @@ def _plan_reboot(description: LabDescription, release: Release) -> Reboot | None
         undo=(tool, "install", previous_kernel),
         verify_undo=(tool, "verify", previous_kernel),
         expected_duration_s=min(86400, sum(durations_s) / len(nodes) + _BOOT_ALLOWANCE_S),
-        timeout_s=min(86400, 2 * max(durations_s) + _REBOOT_TIMEOUT_MARGIN_S),
+        timeout_s=fleet.get_reboot_timeout_s(max(durations_s)),
     )

@@ -18,7 +18,7 @@ from hitless_lab.launcher.units import Unit, count_cpus
 _CONFIG_DIRECTORY = Path(NODE_MOUNT, "config")
 _LAB_SETTINGS = """\
 global
-    nbthread 1
+    nbthread {thread_count}
     hard-stop-after 2s
 
 """
@@ -70,7 +70,8 @@ def configure_balancer(
 def _write_configuration(
     description: LabDescription, node: LabNode, settings: str, node_environment: dict[str, str]
 ) -> Unit:
-    (node.config_directory / "haproxy.cfg").write_text(_LAB_SETTINGS + settings)
+    lab_settings = _LAB_SETTINGS.format(thread_count=description.scenario.api.proxy_thread_count)
+    (node.config_directory / "haproxy.cfg").write_text(lab_settings + settings)
     command = ("haproxy", "-db", "-f", f"{_CONFIG_DIRECTORY}/haproxy.cfg")
     libraries = [install_library(description, node, MONOTONIC_TIME_SOURCE)]
     if skew_library := node_environment.get("LD_PRELOAD"):  # It still applies.

@@ -77,7 +77,8 @@ class ControlProber:
         for target in list_target_machines(description):
             address = (description.get_nodes("client")[target].addresses["public"], LINK_ECHO_PORT)
             self._paths.append(_Path(address, ControlRecord(machine, target)))
-        self._start_thread(threading.Thread(target=self._send_probes, daemon=True))
+        sender = threading.Thread(target=self._send_probes, args=(time.time(),), daemon=True)
+        self._start_thread(sender)
 
     async def save_records(self) -> None:
         """The echoes continue, because other machines may still be probing this one."""
@@ -97,17 +98,17 @@ class ControlProber:
         thread.start()
         set_real_time_priority(thread.native_id or 0, _PRIORITY)
 
-    def _send_probes(self) -> None:
+    def _send_probes(self, due: float) -> None:
         """A round trip counts from when its probe was due, so a stalled sender shows too."""
-        due = time.time()
         while True:
+            next_due = time.time() + self._interval_s  # Before sending, which may stall.
             for index, path in enumerate(self._paths):
                 self._outstanding[index, due] = None
                 path.record.sent_count += 1
                 with contextlib.suppress(OSError):  # Without a route the probe is lost.
                     self._socket.sendto(_PROBE.pack(index, due), path.address)
-            due = time.time() + self._interval_s
-            time.sleep(self._interval_s)
+            due = next_due
+            time.sleep(max(0, due - time.time()))
             self._receive_replies()
             self._expire_probes(due - PING_TIMEOUT_S)
 

@@ -91,6 +91,9 @@ class _EvidenceServer:
         match method:
             case "get_time":
                 return time.time()
+            case "begin_observation":
+                await watcher.call(ProcessWatcher.reset_delay)
+                return None
             case "wait_for_guest_changes":
                 return await watcher.call(ProcessWatcher.wait_for_guest_changes)
             case "read_volume":

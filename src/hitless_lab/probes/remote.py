@@ -74,7 +74,7 @@ class RemoteMachine:
 
     async def connect(self) -> None:
         try:
-            await self._call("get_time")
+            await self._call("begin_observation", "", UNREACHABLE_TIMEOUT_S)
         except OSError as error:
             raise LabError(
                 f"{self.name} serves no evidence; is `lab up` done on it? {error}"

@@ -8,7 +8,7 @@ run invalid if a handoff that it finds in the process table was not covered.
 import itertools
 import random
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Mapping
 
 from hitless.orchestrator.model import records
@@ -22,6 +22,10 @@ from hitless_lab.probes.shard import ProbeSetting
 # late announcement leaves no gap in the evidence.
 LOOKAHEAD_HOST_COUNT = 4
 LOOKAHEAD_INTERVAL_S = 0.05
+# From an announcement until a guest samples its clock and has a prober. While maintenances are
+# shorter, these begin earlier, on as many lookahead hosts as can end in that time.
+LOCAL_SETUP_S, REMOTE_SETUP_S = 0.03, 0.25
+_RECENT_MAINTENANCE_COUNT = 8
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
 # the hypervisor's relay, and measure its queue instead of the handoff (journal/design/checker.md).
 FINE_SAMPLE_SIZE = 4
@@ -34,7 +38,11 @@ LINGER_S = 0.1  # Covers the end of a migration or of a network node's maintenan
 
 class ProbeSelector:
     def __init__(
-        self, fast_interval_s: float, seed: int, waiting_interval_ms: float | None = None
+        self,
+        fast_interval_s: float,
+        seed: int,
+        waiting_interval_ms: float | None = None,
+        setup_s: float = LOCAL_SETUP_S,
     ) -> None:
         self.hosts_by_guest: dict[str, dict[str, list[str]]] = {}  # And then by machine.
         self.manual_nodes: dict[str, list[str]] = {}  # That the lab switches or drains, by fault.
@@ -50,6 +58,9 @@ class ProbeSelector:
         self._lookahead_setting = ProbeSetting(
             max(fast_interval_s, LOOKAHEAD_INTERVAL_S), is_coarse=True
         )
+        self._setup_s = setup_s
+        self._start_times: dict[str, float] = {}  # Of the hosts in maintenance.
+        self._durations_s = deque[float](maxlen=_RECENT_MAINTENANCE_COUNT)
         self._plan: Plan | None = None
         self._started_steps: set[str] = set()
         self._finished_steps: set[str] = set()
@@ -57,6 +68,7 @@ class ProbeSelector:
         self._starting_hosts: list[str] = []  # No longer upcoming, and not yet in maintenance.
         self._roles_in_maintenance: dict[str, str] = {}
         self._rebooting_nodes: set[str] = set()
+        self._copied_hosts: set[str] = set()  # Ahead. A dropped copy outlasts its record.
         self._migrating_guests: dict[str, str] = {}  # By migration ID.
         self._network_sample: list[str] = []
         self._recent_settings: dict[str, tuple[ProbeSetting, float]] = {}
@@ -85,6 +97,8 @@ class ProbeSelector:
             for fault_id, fault in self.feed_faults.items()
             if time.time() < get_fault_end(fault) + FEED_RECOVERY_S
         }
+        if isinstance(event, records.Entry):
+            self._time_maintenance(event)
         match event.record if isinstance(event, records.Entry) else event:
             case records.OperationStarted(plan=plan):
                 self._plan, self._holding = plan, False
@@ -95,6 +109,8 @@ class ProbeSelector:
                     self._waiting_nodes[f"role:{item.role}"].add(item.name)
                 self._rebooting_nodes = {n.name for n in plan.nodes if n.strategy == "reboot"}
                 self._upcoming_hosts = [node.name for node in plan.nodes if node.runs_guests]
+            case records.RebootPending(node=node):  # It is switched in place.
+                self._rebooting_nodes.discard(node)
             case records.StepStarted(step=step):
                 self._started_steps.add(step)
             case records.StepFinished(step=step):
@@ -110,6 +126,7 @@ class ProbeSelector:
                 self._waiting_nodes[f"role:{role}"].discard(node)
             case records.MaintenanceEnded(node=node, result=result):
                 self._roles_in_maintenance.pop(node, None)
+                self._copied_hosts.discard(node)
                 if result == "completed":
                     self.reverted_network_nodes.discard(node)
                     self.reverted_hosts.discard(node)
@@ -118,6 +135,8 @@ class ProbeSelector:
                     self._recent_settings.pop(guest_id, None)
                 if result != "completed" and node in self._guests_by_host:  # It will be retried.
                     self._upcoming_hosts.insert(0, node)
+            case records.CopyAheadStarted(node=node):
+                self._copied_hosts.add(node)
             case records.MigrationStarted(move=move):
                 self._migrating_guests[move.migration_id] = move.guest_id
             case records.MigrationFinished(move=move):
@@ -143,6 +162,10 @@ class ProbeSelector:
             for host in lookahead_hosts:
                 guests = self._guests_by_host[host]
                 settings = dict.fromkeys(guests, self._lookahead_setting) | settings
+            setup_host_count = int(self._setup_s / max(min(self._durations_s, default=1), 1e-3))
+            for host in lookahead_hosts[:setup_host_count]:
+                guests = self._guests_by_host[host] - self.coarse_ids
+                settings |= dict.fromkeys(guests, steady_setting)
         if (
             self._is_role_near("network")
             or "network" in self._roles_in_maintenance.values()
@@ -151,7 +174,7 @@ class ProbeSelector:
             sample_setting = steady_setting._replace(has_local_peer=True)
             settings |= dict.fromkeys(self._get_network_sample(), sample_setting)
         manual_nodes = itertools.chain(self.reverted_hosts, *self.manual_nodes.values())
-        for host in (*next_hosts, *self._roles_in_maintenance, *manual_nodes):
+        for host in (*next_hosts, *self._roles_in_maintenance, *self._copied_hosts, *manual_nodes):
             guest_ids = sorted(self._guests_by_host.get(host, ()))
             if host in self._rebooting_nodes:
                 waiting_setting = self._waiting_setting
@@ -184,6 +207,13 @@ class ProbeSelector:
         """Return the guests of the hosts that are in maintenance or next."""
         hosts = (*self._roles_in_maintenance, *self._upcoming_hosts[:1])
         return sorted(guest for host in hosts for guest in self._guests_by_host.get(host, ()))
+
+    def _time_maintenance(self, entry: records.Entry) -> None:
+        match entry.record:
+            case records.MaintenanceStarted(node=node, role="host"):
+                self._start_times[node] = entry.time
+            case records.MaintenanceEnded(node=node) if node in self._start_times:
+                self._durations_s.append(entry.time - self._start_times.pop(node))
 
     def _get_host_limit(self) -> int:
         return self._plan.policy.max_hosts_in_maintenance if self._plan else 1

@@ -28,6 +28,8 @@ IDLE_TICK_S = 0.01
 BOOT_PROBE_INTERVAL_S = 0.05
 PINGS_PER_DENIED_PROBE = 10
 MAX_CONCURRENT_STOPS = 50
+# For each shard. At 50, the final checks sent 20,000 packets/s through each network node.
+MAX_CONCURRENT_REMOTE_STOPS = 8
 # One packet for every guest at once would overflow a link's queue, and lose pings with it.
 _MARKER_BURST_SIZE, _MARKER_BURST_INTERVAL_S = 25, 0.01
 # An echo's request ID is the ping's index in its guest's stream, or one of these.
@@ -142,7 +144,9 @@ class ProbeShard:
         retired = list(self._stops)
         remaining = [session for session in self._sessions if session not in self._stops]
         await self._probe_final_rules(remaining, retired)
-        slots = asyncio.Semaphore(MAX_CONCURRENT_STOPS)
+        slots = asyncio.Semaphore(
+            MAX_CONCURRENT_REMOTE_STOPS if self._description.machines else MAX_CONCURRENT_STOPS
+        )
 
         async def stop_session(session: GuestSession) -> None:
             async with slots:  # An unresponsive guest gives up its slot after a second.

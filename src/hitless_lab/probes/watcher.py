@@ -80,6 +80,10 @@ class ProcessWatcher:
         changed, self._changed_guest_ids = self._changed_guest_ids, set()
         return {guest_id: self._guest_hosts[guest_id] for guest_id in changed}
 
+    async def reset_delay(self) -> None:
+        """A delay while the initial guests were created hides nothing of the run."""
+        self._history.watcher_delays_s[:] = [0.0]
+
     async def find_guest_process(self, guest_id: str) -> None:
         """Call before a delete: a guest that has only just started can exit between two scans."""
         if guest_id not in self._guest_hosts:

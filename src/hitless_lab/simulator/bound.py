@@ -2,6 +2,7 @@
 
 import collections
 
+from hitless_lab.faults.catalog import draw_reboot_delays_s
 from hitless_lab.layout import Layout, PlannedHost
 from hitless_lab.scenario import Scenario
 
@@ -18,14 +19,19 @@ def compute_lower_bound_s(scenario: Scenario, layout: Layout) -> float | None:
     """Each host sends its initial guests once over its link, and then reboots.
 
     Meanwhile it occupies a slot and some of its pool's spare memory. Soak, churn and the reserve
-    for creates are left out, so deletes can take a run slightly below the bound.
+    for creates are left out, so deletes can take a run slightly below the bound. Of the faults,
+    only the late returns of `[reboot_faults]` count. A lost host counts with its normal reboot.
     """
     drained_mib = compute_drained_mib(layout)
     hosts = [host for host in layout.hosts if host.reboot_required]
     if not hosts:
         return None
+    delays_s = {f"host-{index}": value for index, value in draw_reboot_delays_s(scenario).items()}
     durations_s = [
-        drained_mib[host.name] / host.migration_mib_per_s + host.reboot_duration_s for host in hosts
+        drained_mib[host.name] / host.migration_mib_per_s
+        + host.reboot_duration_s
+        + (delays_s.get(host.name) or 0)
+        for host in hosts
     ]
     return max(
         sum(durations_s) / scenario.upgrade.max_hosts_in_maintenance,

@@ -36,6 +36,7 @@ class CapacityChecker:
         self._group_members: dict[str, list[tuple[str, PlannedHost]]] = {}
         self._admitted_rates: dict[tuple[str, str], float] = collections.defaultdict(float)
         self._admissions: dict[str, tuple[list[tuple[str, str]], float]] = {}
+        self._ahead_guests: set[str] = set()  # Copied ahead, with no permission to switch over.
         self._claim_counts: collections.Counter[str] = collections.Counter()
         self._emptied_hosts: set[str] = set()
         self._early_hosts: dict[str, str] = {}  # By pool, the last that lacked destinations.
@@ -51,6 +52,9 @@ class CapacityChecker:
         self.claims[name][guest.name] = guest
         self._claimed_mib[name] += guest.memory_mib
         self._claim_counts[guest.name] += 1
+        waiting_host = self._early_hosts.get(host.pool)
+        if waiting_host and not self._list_unreserved(waiting_host):
+            del self._early_hosts[host.pool]  # A later delete or abort does not make it wait again.
         self._require(self._claim_counts[guest.name] <= 2, "G1", f"{guest.name} has three hosts")
         self._require(self._claimed_mib[name] <= host.memory_mib, "O5", f"{name} is overcommitted")
         self._require(not self.cordons[name], "O5", f"{guest.name} was placed on cordoned {name}")
@@ -103,9 +107,23 @@ class CapacityChecker:
     def _list_unreserved(self, name: str) -> list[PlannedGuest]:
         return [item for item in self.claims[name].values() if self._claim_counts[item.name] != 2]
 
+    def observe_copy_ahead(
+        self, guest: PlannedGuest, source: str, destination: str, rate: float
+    ) -> None:
+        self.observe_migration_start(guest, source, destination, rate, throttle=0)
+        self._ahead_guests.add(guest.name)
+
+    def observe_switchover(self, guest: PlannedGuest) -> None:
+        detail = f"{guest.name} was copied ahead, and switched over without a start"
+        self._require(guest.name not in self._ahead_guests, "O2", detail)
+
     def observe_migration_start(
         self, guest: PlannedGuest, source: str, destination: str, rate: float, throttle: float
     ) -> None:
+        if guest.name in self._ahead_guests:
+            detail = f"{guest.name} was copied ahead, and leaves {source} out of maintenance"
+            self._require(self.cordons[source], "O2", detail)
+            self.observe_migration_end(guest)
         hosts = self._hosts[source], self._hosts[destination]
         limits = {
             (source, "out"): hosts[0].migration_mib_per_s,
@@ -124,6 +142,10 @@ class CapacityChecker:
         self._require(guest.migratable, "O4", f"{guest.name} is not migratable")
 
     def observe_migration_end(self, guest: PlannedGuest) -> None:
+        self._ahead_guests.discard(guest.name)
+        self.observe_idle_copy(guest)
+
+    def observe_idle_copy(self, guest: PlannedGuest) -> None:
         links, rate = self._admissions.pop(guest.name, ([], 0))
         for link in links:
             self._admitted_rates[link] -= rate
@@ -143,6 +165,7 @@ class OrderChecker:
         self._require = findings.require
         self._capacity = capacity
         self._in_maintenance: dict[str, tuple[str, str]] = {}  # Node to (role, rack).
+        self._hosts_without_slot: set[str] = set()
         self._changing_nodes: dict[str, str] = {}  # By role; hosts have their own limit.
         self._roles: dict[str, str] = {}
         self._releases: dict[str, str] = {}
@@ -159,7 +182,8 @@ class OrderChecker:
         self._release_counts[role, release] += 1
 
     def remove_node(self, name: str) -> None:
-        """It does not hold the cap until it starts a release again."""
+        """It does not hold the cap until it starts a release again. It waits for no slot."""
+        self._hosts_without_slot.discard(name)
         if name in self._releases:
             release = self._removed_releases[name] = self._releases.pop(name)
             self._release_counts[self._roles[name], release] -= 1
@@ -176,6 +200,9 @@ class OrderChecker:
         if owner not in _MAINTENANCE_OWNERS:
             return
         role = self._roles[node]
+        self._require(
+            node not in self._hosts_without_slot, "O2", f"{node} continues without a slot"
+        )
         self._in_maintenance[node] = role, rack
         racks = [item[1] for item in self._in_maintenance.values() if item[0] == role]
         limit = self._upgrade.max_hosts_in_maintenance if role == "host" else 1
@@ -184,6 +211,16 @@ class OrderChecker:
             self.peak_host_count = max(self.peak_host_count, len(racks))
             rack_limit = self._upgrade.max_hosts_in_maintenance_per_rack or limit
             self._require(racks.count(rack) <= rack_limit, "O2", f"{rack} exceeds its host limit")
+
+    def observe_slot_release(self, node: str, *, was_down: bool) -> None:
+        """Until its readmission, an effect on `node` is one out of maintenance."""
+        self._require(was_down, "O2", f"{node} gave up its slot without an outage")
+        self._in_maintenance.pop(node, None)
+        self._hosts_without_slot.add(node)
+
+    def observe_readmission(self, node: str) -> None:
+        """It counts again from the repetition of its cordon, which precedes its effects."""
+        self._hosts_without_slot.discard(node)
 
     def observe_uncordon(self, node: str, owner: str) -> None:
         self._capacity.cordons[node].discard(owner)

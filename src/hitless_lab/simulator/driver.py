@@ -35,14 +35,16 @@ _PROBE_COUNT = 200  # In each sample.
 
 
 class SimulatedDriver:
-    guarantees = Guarantees(rollback_after_activation=True, only_first_roles_write_rows=True)
+    guarantees = Guarantees(
+        rollback_after_activation=True, only_first_roles_write_rows=True, exchanges_cordons=True
+    )
 
     def __init__(self, session: Session) -> None:
         self._session = session
         self._world = session.world
         self._ledger = session.world.ledger
         self._migrator = session.world.migrator
-        self._seen_finished_count = 0
+        self._seen_change_count = 0
 
     async def fence(self, epoch: int) -> None:
         def raise_epoch() -> None:
@@ -170,16 +172,20 @@ class SimulatedDriver:
         await self._write(f"cordon {node}", lambda: self._add_cordon(node, owner))
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
-        def remove_cordon() -> None:
-            self._world.order_checker.observe_uncordon(node, owner)
-            if host := self._ledger.hosts.get(node):
-                self._ledger.update_host(
-                    node,
-                    cordons=tuple(item for item in host.cordons if item != owner),
-                    preferred=host.preferred if preferred is None else preferred,
-                )
+        await self._write(f"uncordon {node}", lambda: self._remove_cordon(node, owner, preferred))
 
-        await self._write(f"uncordon {node}", remove_cordon)
+    async def exchange_cordons(
+        self, released: Mapping[str, bool | None], added: Sequence[str], owner: str
+    ) -> dict[str, Host]:
+        def exchange() -> dict[str, Host]:
+            for node, preferred in released.items():
+                self._remove_cordon(node, owner, preferred)
+            for node in added:
+                self._add_cordon(node, owner)
+            return {}
+
+        label = f"cordon {added[0]}" if added else f"uncordon {next(iter(released))}"
+        return await self._write(label, exchange)
 
     async def set_preferred(self, hosts: Collection[str]) -> None:
         names = set(hosts)
@@ -210,7 +216,8 @@ class SimulatedDriver:
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
         def run_checks() -> list[Blocker]:
             target, host = self._world.nodes[node], self._ledger.hosts.get(node)
-            if host and host.guests and target.release == target.defective_release:
+            is_silent = target.defect and target.defect.get_loss_ratio(node) == 1
+            if host and host.guests and (is_silent or target.release == target.defective_release):
                 self._world.order_checker.allow_repetition(node)
                 return [Blocker("guest_probe_failed", host.guests[0].guest_id, "no reply")]
             return [
@@ -220,6 +227,10 @@ class SimulatedDriver:
             ]
 
         return await self._read(run_checks, timings.CHECK_S)
+
+    async def check_migration(self, host: str, peers: Sequence[str]) -> list[Blocker] | None:
+        await asyncio.sleep(timings.MIGRATION_CHECK_S)
+        return []
 
     async def check_cloud(self) -> list[Blocker]:
         return await self._read(list)
@@ -233,7 +244,7 @@ class SimulatedDriver:
         return [
             Sample(node.name, _LOSS.name, _PROBE_COUNT, round(_PROBE_COUNT * loss_ratio))
             for node in targets
-            if (loss_ratio := node.loss_ratios.get(node.release, 0)) is not None
+            if (loss_ratio := node.get_loss_ratio()) is not None
         ]
 
     async def stop_evidence(self) -> None:
@@ -262,12 +273,36 @@ class SimulatedDriver:
 
         return await self._write(f"reserve {cordon}", claim_destinations)
 
+    async def exchange_reservations(
+        self, released_ids: Collection[str], moves: Sequence[Move]
+    ) -> bool:
+        def exchange() -> bool:
+            released = self._migrator.get_migrations(released_ids)
+            if any(item.state != "reserved" for item in released):
+                return False
+            if not self._ledger.can_reserve(moves, None, released_ids):
+                return False
+            for migration_id in released_ids:
+                self._migrator.abort(migration_id, "cancelled")
+            self._migrator.reserve(moves)
+            return True
+
+        return await self._write("exchange_reservations", exchange)
+
     async def start_migration(
         self, migration_id: str, link_mib_per_s: float, max_throttle_ratio: float
     ) -> None:
         await self._write(
             "start_migration",
             lambda: self._migrator.start(migration_id, link_mib_per_s, max_throttle_ratio),
+        )
+
+    async def find_copy_ahead_obstacle(self) -> str:
+        return await self._read(str)
+
+    async def copy_ahead(self, migration_id: str, link_mib_per_s: float) -> None:
+        await self._write(
+            "copy_ahead", lambda: self._migrator.copy_ahead(migration_id, link_mib_per_s)
         )
 
     async def cancel_migration(self, migration_id: str) -> None:
@@ -282,13 +317,13 @@ class SimulatedDriver:
         return await self._read(lambda: self._migrator.get_migrations(migration_ids))
 
     async def wait_for_change(self, timeout_s: float) -> list[str]:
-        finished_ids = self._migrator.finished_ids
-        if self._seen_finished_count == len(finished_ids):
+        changed_ids = self._migrator.changed_ids
+        if self._seen_change_count == len(changed_ids):
             await self._migrator.changed.wait(timeout_s)
         else:
             await asyncio.sleep(0)
-        start, self._seen_finished_count = self._seen_finished_count, len(finished_ids)
-        return finished_ids[start:]
+        start, self._seen_change_count = self._seen_change_count, len(changed_ids)
+        return changed_ids[start:]
 
     async def remove_member(self, node: str, component: str) -> None:
         raise BlockedError(Blocker("step_failed", node, "the simulator removes no member"))
@@ -310,6 +345,15 @@ class SimulatedDriver:
         self._world.order_checker.observe_cordon(node, self._world.nodes[node].rack, owner)
         if (host := self._ledger.hosts.get(node)) and owner not in host.cordons:
             self._ledger.update_host(node, cordons=(*host.cordons, owner))
+
+    def _remove_cordon(self, node: str, owner: str, preferred: bool | None) -> None:
+        self._world.order_checker.observe_uncordon(node, owner)
+        if host := self._ledger.hosts.get(node):
+            self._ledger.update_host(
+                node,
+                cordons=tuple(item for item in host.cordons if item != owner),
+                preferred=host.preferred if preferred is None else preferred,
+            )
 
     async def _read(self, get_reply: Callable[[], T], latency_s: float = 0) -> T:
         latency_s = latency_s or timings.DATABASE_CALL_S

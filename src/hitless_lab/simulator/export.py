@@ -6,6 +6,8 @@ import re
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+import msgspec
+
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.planning.drain.links import get_host_rate
 from hitless.placement.model import Guest, Host
@@ -13,10 +15,13 @@ from hitless.placement.model import Guest, Host
 _HEADER = """\
 # Exported by `hitless plan`. Rehearse it with `hitless lab simulate`.
 # Dirty rates are those measured at the export. Add a [churn] table for creates and deletes.
+# The plan's selection, stages and budgets are omitted, since hosts and racks have other names here.
 """
 _POLICY_KEYS = (
     "max_hosts_in_maintenance",
     "max_hosts_in_maintenance_per_rack",
+    "max_deferred_hosts",
+    "copy_ahead_hosts",
     "soak_s",
     "window_s",
     "create_reserve_ratio",
@@ -31,7 +36,7 @@ def format_scenario(plan: Plan, hosts: Iterable[Host]) -> str:
     rebooting = {node.name for node in plan.nodes if node.strategy == "reboot"}
     roles = [node.role for node in plan.nodes if not node.runs_guests]
     racks = itertools.groupby(ordered, key=lambda host: host.rack)
-    policy = plan.policy
+    policy = msgspec.to_builtins(plan.policy)
     uplinks = [host.rack_uplink_mib_per_s for host in ordered if host.rack_uplink_mib_per_s]
     fleet = {
         "control_node_count": min(max(roles.count("control"), 1), 7),
@@ -48,7 +53,7 @@ def format_scenario(plan: Plan, hosts: Iterable[Host]) -> str:
         [
             _HEADER,
             f"deadline_s = {_NO_DEADLINE_S}",
-            *_format_table("upgrade", {key: getattr(policy, key) for key in _POLICY_KEYS}),
+            *_format_table("upgrade", {key: policy[key] for key in _POLICY_KEYS if key in policy}),
             *_format_table("migration", {"rack_uplink_mib_per_s": min(uplinks, default=0)}),
             *_format_table("fleet", fleet),
             "host_classes = [",

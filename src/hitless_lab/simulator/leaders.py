@@ -14,7 +14,6 @@ from hitless.rpc.tasks import TaskSet
 from hitless_lab.simulator import timings
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.journal import SimulatedJournal
-from hitless_lab.simulator.loop import VirtualClock
 from hitless_lab.simulator.node_api import SimulatedNodeApi
 from hitless_lab.simulator.session import Interceptor, Session
 from hitless_lab.simulator.world import World
@@ -32,7 +31,7 @@ class Leader:
         self._end_term = end_term
         self.session = session
         self.orchestrator = Orchestrator(
-            clock=VirtualClock(),
+            clock=session.world.clock,
             journal=SimulatedJournal(session),
             driver=SimulatedDriver(session),
             nodes=SimulatedNodeApi(session),

@@ -3,7 +3,7 @@
 import bisect
 import collections
 import dataclasses
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -134,14 +134,20 @@ class Ledger:
         incoming = _exclude_guest(host.incoming, guest)
         self.update_host(destination, guests=(*host.guests, guest.view), incoming=incoming)
 
-    def can_reserve(self, moves: Sequence[Move], cordon: str | None) -> bool:
+    def can_reserve(
+        self, moves: Sequence[Move], cordon: str | None, released_ids: Collection[str] = ()
+    ) -> bool:
         if cordon and self.hosts[cordon].incoming:
             return False
         claimed_mib: collections.Counter[str] = collections.Counter()
         planned_domains: dict[str, set[str]] = collections.defaultdict(set)
         for move in moves:
             guest, host = self.guests.get(move.guest_id), self.hosts[move.destination]
-            if not guest or guest.host != move.source or guest.migration_id:
+            if (
+                not guest
+                or guest.host != move.source
+                or guest.migration_id not in ("", *released_ids)
+            ):
                 return False
             if not guest.view.running or move.destination in (cordon, move.source):
                 return False

@@ -16,6 +16,7 @@ from hitless.protocol.node_api import (
 from hitless_lab.scenario import Upgrade
 from hitless_lab.simulator import timings
 from hitless_lab.simulator.checker import OrderChecker
+from hitless_lab.simulator.defects import SimulatedDefect
 from hitless_lab.simulator.loop import get_time
 
 RUNNING = StepOutcome("running")
@@ -51,6 +52,7 @@ class SimulatedNode:
         self.unacknowledged_components: set[str] = set()
         self.unstartable_release = self.defective_release = ""
         self.loss_ratios: dict[str, float | None] = {}  # By release. None omits the samples.
+        self.defect: SimulatedDefect | None = None
         self.hardware_class = "simulated"
         self._upgrade = upgrade
         self._checker = checker
@@ -60,6 +62,10 @@ class SimulatedNode:
         self._tasks: dict[str, asyncio.Task[StepOutcome]] = {}
         self._reboot_task: asyncio.Task[None] | None = None
         checker.add_node(name, role, self.release)
+
+    def get_loss_ratio(self) -> float | None:
+        default = self.defect.get_loss_ratio(self.name) if self.defect else 0
+        return self.loss_ratios.get(self.release, default)
 
     @property
     def boot_id(self) -> str:
@@ -221,6 +227,8 @@ class SimulatedNode:
 
     def _run_release(self, release: str) -> None:
         self._checker.observe_release(self.name, release)
+        if self.defect:
+            self.defect.observe_release(self.name, release)
         self.release, self.successor_release = release, ""
         self.start_count += 1
         self._report_members(self)

@@ -14,6 +14,7 @@ from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.rpc.tasks import Signal
 from hitless_lab.faults.schedule import FaultSchedule
 from hitless_lab.report import Operation
+from hitless_lab.scenario import get_rollback_policy
 from hitless_lab.simulator.leaders import Leaders
 from hitless_lab.simulator.loop import get_time
 from hitless_lab.simulator.world import World
@@ -55,7 +56,7 @@ class Operator:
             if self._requests:
                 is_rollback = self._requests.pop(0) == "request_rollback"
                 await (self._roll_back() if is_rollback else self._apply())
-            elif state in ("running", "rolling_back"):
+            elif state in ("running", "rolling_back") or self._awaits_window():
                 await self._changed.wait(60)
             elif not faults.is_settled or (needs_resume and not faults.is_idle):
                 await self._changed.wait(0.1)
@@ -63,6 +64,8 @@ class Operator:
                 await self._apply()
             elif state == "ready_to_finalize" and self._should_finalize():
                 await self._send(lambda leader: leader.finalize(actor=_ACTOR))
+            elif state == "paused" and not needs_resume and self._may_recover(faults):
+                await self._changed.wait(_REACTION_S)
             elif state != "paused" or scenario.expected.final_state == "paused":
                 return
             elif not needs_resume:
@@ -72,6 +75,30 @@ class Operator:
             elif not await self._changed.wait(_REACTION_S):
                 resume_count += 1
                 await self._send(self._resume)
+
+    def _awaits_window(self) -> bool:
+        operation = self.state.operation
+        pause = operation.pause if operation else None
+        return bool(
+            pause
+            and not pause.needs_resume
+            and any(item.reason == "window_closing" for item in pause.blockers)
+        )
+
+    def _may_recover(self, faults: FaultSchedule) -> bool:
+        """Whether the cloud or a host may yet return, which ends the pause."""
+        if not self._policy.max_deferred_hosts:
+            return False
+        operation, nodes = self.state.operation, self._world.nodes
+        assert operation and operation.pause
+        if any(item.reason == "api_unhealthy" for item in operation.pause.blockers):
+            return True
+        blockers = (item for item in operation.pause.blockers if item.reason != "host_waiting")
+        names = {item.subject.partition("/")[0] for item in blockers} & nodes.keys()
+        return any(
+            not faults.is_idle or (node.can_boot.is_set() and not node.stopped_components)
+            for node in (nodes[name] for name in names | self.state.lost_hosts.keys())
+        )
 
     async def _resume(self, leader: Orchestrator) -> None:
         needs_window = "--window" in leader.get_status().next_command
@@ -103,7 +130,8 @@ class Operator:
     async def _roll_back(self) -> None:
         was_contracted = self._world.version.contracted
         try:
-            await self._leaders.call(lambda leader: leader.roll_back(self._policy, actor=_ACTOR))
+            policy = get_rollback_policy(self._policy)
+            await self._leaders.call(lambda leader: leader.roll_back(policy, actor=_ACTOR))
         except RefusedError as error:
             # The commit step's intent may be durable, so a refusal is right if the commit follows.
             await asyncio.sleep(30)

@@ -1,7 +1,7 @@
 """`hitless lab simulate`: one scenario from its first apply to its report."""
 
 import asyncio
-import contextlib
+import multiprocessing
 from collections.abc import Callable
 
 from hitless.orchestrator.driver import BlockedError
@@ -11,7 +11,9 @@ from hitless.orchestrator.model.records import Entry, Event, MaintenanceEnded
 from hitless.orchestrator.model.report import build_reports
 from hitless.orchestrator.model.timing import Timing
 from hitless.orchestrator.planning.drain.planner import create_planner
-from hitless.orchestrator.planning.forecast import compute_forecast
+from hitless.orchestrator.planning.forecast import ForecastInputs, compute_forecast
+from hitless_lab.checker.calendar import check_journal
+from hitless_lab.checker.history import CalendarStart
 from hitless_lab.layout import Layout, expand_scenario
 from hitless_lab.report import Report, decide_result, summarize_values
 from hitless_lab.scenario import Scenario
@@ -19,13 +21,14 @@ from hitless_lab.simulator.bound import compute_drained_mib, compute_lower_bound
 from hitless_lab.simulator.expectations import Delays, check_expectations, measure_delays
 from hitless_lab.simulator.faults import Faults
 from hitless_lab.simulator.leaders import Leaders
-from hitless_lab.simulator.loop import VirtualClock, get_time, run_virtual
+from hitless_lab.simulator.loop import get_time, run_virtual
 from hitless_lab.simulator.operator import Operator
 from hitless_lab.simulator.session import Interceptor
 from hitless_lab.simulator.tenants import Tenants
 from hitless_lab.simulator.world import World
 
 _SETTLE_S = 60.0  # After the last state, for delayed requests and stale leaders to show.
+_MIN_PROCESS_GUEST_COUNT = 2000  # A smaller fleet's forecast takes about a second.
 
 
 def simulate_scenario(
@@ -61,7 +64,12 @@ class Simulation:
         self.scenario = scenario
         self.world = World(scenario, layout)
         self.leaders = Leaders(self.world, create_drain_planner, intercept)
-        self.policy = scenario.upgrade.create_policy(finalize=False)
+        named_guests = {guest.name: guest for guest in layout.guests if guest.named_guest}
+        start = CalendarStart(self.world.clock.get_time() + scenario.warmup_s, named_guests)
+        self.calendar_start = start
+        self.policy = scenario.calendar.add_to_policy(
+            scenario.upgrade.create_policy(finalize=False), start.time, {}
+        )
         self.operator = Operator(self.world, self.leaders, self.policy)
         self.tenants = Tenants(self.world)
         self.faults = Faults(self.world, self.leaders, self.operator, self.tenants).schedule
@@ -82,7 +90,7 @@ class Simulation:
     async def run(self) -> Report:
         self.tenants.start()
         await asyncio.sleep(self.scenario.warmup_s)
-        forecast = await self._compute_forecast()
+        get_forecast = await self._start_forecast()
         start_time = get_time()
         try:
             async with asyncio.timeout(self.scenario.deadline_s):
@@ -92,21 +100,35 @@ class Simulation:
             detail = f"not done after deadline_s={self.scenario.deadline_s:g}: {status.blockers}"
             self.world.findings.require(False, "S2", detail)
         makespan_s = get_time() - start_time
-        delays = measure_delays(self.world.journal, VirtualClock().get_time())
+        delays = measure_delays(self.world.journal, self.world.clock.get_time())
         final_state = self.operator.get_state()
         await self.faults.close()
         await self.tenants.tasks.cancel()
         await asyncio.sleep(_SETTLE_S)
         await self.leaders.stop()
         self._check_end(final_state)
-        return self._build_report(final_state, makespan_s, delays, forecast)
+        for item in check_journal(self.scenario, self.calendar_start, self.world.journal):
+            self.world.findings.require(False, item.promise, item.detail)
+        return self._build_report(final_state, makespan_s, delays, get_forecast())
 
-    async def _compute_forecast(self) -> Forecast | None:
-        release = str(self.scenario.upgrade.releases[1])
-        with contextlib.suppress(BlockedError):
+    async def _start_forecast(self) -> Callable[[], Forecast | None]:
+        """A large fleet's is computed in another process meanwhile. The result waits for it."""
+        release, ledger = str(self.scenario.upgrade.releases[1]), self.world.ledger
+        try:
             plan = await self.leaders.call(lambda leader: leader.create_plan(release, self.policy))
-            return compute_forecast(plan, self.world.ledger.hosts)
-        return None
+        except BlockedError:
+            return lambda: None
+        unix_s = self.world.clock.get_time()
+        inputs = ForecastInputs(plan, dict(ledger.hosts), needs_smallest_limit=False, unix_s=unix_s)
+        if len(ledger.guests) < _MIN_PROCESS_GUEST_COUNT:
+            return lambda: compute_forecast(inputs)
+        context = multiprocessing.get_context("fork")
+        receiver, sender = context.Pipe(duplex=False)
+        with sender:
+            process = context.Process(target=lambda: sender.send(compute_forecast(inputs)))
+            process.daemon = True
+            process.start()
+        return receiver.recv
 
     def _check_end(self, state: str) -> None:
         world = self.world
@@ -121,7 +143,8 @@ class Simulation:
         ]
         world.capacity_checker.check_end()
         world.order_checker.check_end(release, unbooted_nodes, state == "finalized")
-        unfinished = [*self.operator.state.maintenances, *self.operator.state.migrations]
+        journaled = self.operator.state
+        unfinished = [*journaled.maintenances, *journaled.migrations, *journaled.copies_ahead]
         world.findings.require(not unfinished, "O1", f"the journal leaves {unfinished} unfinished")
 
     def _build_report(
@@ -132,13 +155,19 @@ class Simulation:
         extra: dict[str, float] = {
             "migration_count": len(migrator.pauses_ms),
             "aborted_migration_count": len(migrator.finished) - len(migrator.pauses_ms),
+            "sent_mib": round(sum(item.copied_mib for item in migrator.finished.values())),
+            "peak_reserved_mib": migrator.peak_reserved_mib,
             "peak_hosts_in_maintenance": world.order_checker.peak_host_count,
             "create_count": self.tenants.create_count,
             "refused_create_count": self.tenants.refused_count,
             "leader_count": world.leader_epoch,
         }
+        if world.defect:
+            extra |= world.defect.summarize_figures()
         if forecast:
             extra["forecast_s"] = round(forecast.duration_s, 1)
+        if forecast and forecast.finish_time:
+            extra["forecast_s"] = round(forecast.finish_time - self.calendar_start.time, 1)
         unfired_ids = self.faults.list_unfired_required_ids()
         report = Report(
             result="invalid",

@@ -25,6 +25,7 @@ from hitless_lab.simulator.session import Session, Verdict
 Disruption = Literal["crash", "orphan", "suspend", "lose", "rollback"]
 DISRUPTIONS: tuple[Disruption, ...] = get_args(Disruption)
 _DELAYS_S = (3.02, 3.1, 3.5, 4.5, 7.0, 12.0, 30.0)  # A successor starts after 3 s.
+FIRST_COPY_AHEAD_SEED = 1_000_000  # From this seed on, the upgrades and rollbacks copy ahead.
 
 
 class Schedule(NamedTuple):
@@ -50,6 +51,7 @@ def create_scenario(seed: int) -> Scenario:
                 "soak_s": generator.choice([0, 2]),
                 "max_hosts_in_maintenance": generator.randint(1, 3),
                 "max_hosts_in_maintenance_per_rack": generator.randint(1, 2),
+                "copy_ahead_hosts": 1 + seed // 2 % 2 if seed >= FIRST_COPY_AHEAD_SEED else 0,
             },
             "fleet": {
                 "control_node_count": 2,

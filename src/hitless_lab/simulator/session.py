@@ -31,11 +31,12 @@ class Session:
     async def read(self, get_reply: Callable[[], T], latency_s: float) -> T:
         """A call without an effect, which is answered halfway through its round trip."""
         await self._wait_until_running()
-        await asyncio.sleep(latency_s / 2)
-        reply = get_reply()
-        await asyncio.sleep(latency_s / 2)
+        loop = asyncio.get_running_loop()
+        reply: asyncio.Future[T] = loop.create_future()
+        loop.call_later(latency_s / 2, _answer_read, reply, get_reply, latency_s / 2)
+        result = await reply
         await self._wait_until_running()
-        return reply
+        return result
 
     async def write(
         self,
@@ -84,7 +85,23 @@ class Session:
     async def _wait_until_running(self) -> None:
         if self.is_dead:
             raise asyncio.CancelledError  # A killed process runs no cleanup code.
-        await self.running.wait()
+        if not self.running.is_set():
+            await self.running.wait()
+
+
+def _answer_read(reply: asyncio.Future[T], get_reply: Callable[[], T], delay_s: float) -> None:
+    """Runs as a timer, so that a read wakes its task once. Reads are most of a run's events."""
+    if reply.cancelled():
+        return
+    try:
+        reply.get_loop().call_later(delay_s, _set_reply, reply, get_reply())
+    except Exception as error:
+        reply.set_exception(error)
+
+
+def _set_reply(reply: asyncio.Future[T], result: T) -> None:
+    if not reply.cancelled():
+        reply.set_result(result)
 
 
 async def _deliver(apply_effect: Callable[[], Awaitable[T]], delay_s: float) -> T:

@@ -22,7 +22,13 @@ MIGRATION_SETUP_S = 0.3
 MIGRATION_SWITCHOVER_S = 0.01
 MIGRATION_CLEANUP_S = 0.12
 MIGRATION_STALL_TIMEOUT_S = 10.0
+LOST_PEER_S = 15.0  # From a compute agent's silence until its migrations end without it.
+MIGRATION_RELEASE_S = 0.1  # From the start of a migration that was copied ahead to its next round.
+# Between the rounds of a copy ahead. It doubles with each, as in the engine.
+MIN_IDLE_INTERVAL_S, MAX_IDLE_INTERVAL_S = 5.0, 60.0
+MAX_IDLE_DUTY_RATIO = 0.05
 DIRTY_RATE_REPORT_S = 2.0
+MIGRATION_CHECK_S = 5.0  # A probe guest's boot and its two round trips.
 QUIET_EVIDENCE_INTERVAL_S = 20.0  # Under the age at which the analysis misses a sample.
 GUEST_START_S = 0.5
 GUEST_STOP_S = 0.3

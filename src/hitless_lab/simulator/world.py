@@ -15,11 +15,14 @@ from hitless.orchestrator.model.records import Entry, Event
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
 from hitless.rpc.tasks import Signal
+from hitless_lab.defects.model import resolve_defect
 from hitless_lab.layout import Layout, PlannedHost
 from hitless_lab.scenario import Scenario
 from hitless_lab.simulator import timings
 from hitless_lab.simulator.checker import CapacityChecker, Findings, OrderChecker
+from hitless_lab.simulator.defects import SimulatedDefect
 from hitless_lab.simulator.ledger import Ledger
+from hitless_lab.simulator.loop import START_UNIX_TIME, VirtualClock, get_time
 from hitless_lab.simulator.migrator import Migrator
 from hitless_lab.simulator.network import Network
 from hitless_lab.simulator.node import SimulatedNode
@@ -31,17 +34,26 @@ _SCHEMA_STEPS = (
     "contract_servers",
     "contract_volumes",
 )
+_MAX_SLOT_RELEASE_DELAY_S = 60.0  # A takeover can delay the record until the host is back.
 
 
 class World:
     def __init__(self, scenario: Scenario, layout: Layout) -> None:
         self.scenario, self.layout = scenario, layout
         self.get_rank = functools.cache(scenario.upgrade.get_rank)
+        apply_time = scenario.calendar.apply_time
+        start_time = apply_time.timestamp() - scenario.warmup_s if apply_time else START_UNIX_TIME
+        self.clock = VirtualClock(start_time - START_UNIX_TIME)
         self.findings = Findings()
         self.capacity_checker = CapacityChecker(scenario, self.findings)
         self.order_checker = OrderChecker(scenario, self.findings, self.capacity_checker)
         # Each receives every committed entry once, and the notices of every leader.
-        self.event_listeners: list[Callable[[Event], None]] = [self._follow_soaks]
+        self.event_listeners: list[Callable[[Event], None]] = [
+            self._follow_soaks,
+            self._follow_host_failures,
+        ]
+        self._retried_hosts: set[str] = set()  # Until they are restored.
+        self._outage_end_times: dict[str, float] = {}  # By node. Infinity while it lasts.
         self._soaks: set[str | int] = set()
         self._soak_started = Signal()
         self.network = Network(timings.MIGRATION_STALL_TIMEOUT_S)
@@ -59,6 +71,10 @@ class World:
         self._racks: set[str] = set()
         self._members: dict[str, list[Member]] = {}
         self._unreachable_members: dict[str, list[Member]] = {}
+        defect = resolve_defect(scenario.upgrade.defect)
+        self.defect = (
+            SimulatedDefect(defect, scenario) if defect and defect.simulated_loss_ratio else None
+        )
         self._build_cloud(first)
 
     def publish_event(self, event: Event) -> None:
@@ -71,7 +87,9 @@ class World:
         Without a defect all samples are equal, and a sample a second was half of a run's cost.
         """
         is_draining = self.migrator.unfinished or any(not n.is_powered for n in self.nodes.values())
-        if is_draining and not (self._soaks or any(n.loss_ratios for n in self.nodes.values())):
+        if is_draining and not (
+            self._soaks or self.defect or any(n.loss_ratios for n in self.nodes.values())
+        ):
             await self._soak_started.wait(timings.QUIET_EVIDENCE_INTERVAL_S)
 
     def _follow_soaks(self, event: Event) -> None:
@@ -81,6 +99,22 @@ class World:
                 self._soak_started.notify()
             case Entry(record=records.SoakFinished(soak) | records.StepSoakFinished(soak)):
                 self._soaks.discard(soak)
+            case Entry(record=records.Paused(needs_resume=True)) if self.defect:
+                self.defect.observe_pause()
+
+    def _follow_host_failures(self, event: Event) -> None:
+        match event:
+            case Entry(record=records.SlotReleased(node)):
+                end_time = self._outage_end_times.get(node, -math.inf)
+                was_down = end_time > get_time() - _MAX_SLOT_RELEASE_DELAY_S
+                self.order_checker.observe_slot_release(node, was_down=was_down)
+            case Entry(record=records.SlotAcquired(node)):
+                self.order_checker.observe_readmission(node)
+            case Entry(record=records.RetryScheduled(node)):
+                self._retried_hosts.add(node)
+            case Entry(record=records.MaintenanceEnded(node)) if node in self._retried_hosts:
+                self._retried_hosts.remove(node)
+                self.order_checker.allow_repetition(node)
 
     def add_host(self, plan: PlannedHost, release: str) -> None:
         self.ledger.add_host(plan)
@@ -93,6 +127,7 @@ class World:
         node.rack, node.reboot_duration_s = plan.rack, plan.reboot_duration_s
         defect, new_release = self.scenario.upgrade.defect, str(self.scenario.upgrade.releases[1])
         node.unstartable_release = new_release if defect == "fails_to_start" else ""
+        node.defect = self.defect
         node.defective_release = new_release if defect == "drops_packets" else ""
 
     def list_members(self, unreachable_only: bool = False) -> list[Member]:
@@ -112,12 +147,18 @@ class World:
         self.removed_nodes[name] = self.nodes[name].start_count
         self._members.pop(name, None)
         self._unreachable_members.pop(name, None)
+        self.migrator.set_silent(name, False)
         self.order_checker.remove_node(name)
 
     def update_members(self, node: SimulatedNode) -> None:
         if self.removed_nodes.get(node.name) == node.start_count:
             return  # Its processes are fenced.
         self.removed_nodes.pop(node.name, None)
+        if node.stopped_components or not node.is_powered:
+            self._outage_end_times[node.name] = math.inf
+        elif self._outage_end_times.get(node.name) == math.inf:
+            self._outage_end_times[node.name] = get_time()
+        self.migrator.set_silent(node.name, not node.is_member_reachable("compute_agent"))
         members = self._members[node.name] = node.update_members()
         self._unreachable_members[node.name] = [item for item in members if not item.reachable]
         if not self._unreachable_members[node.name]:
@@ -186,5 +227,6 @@ class World:
         return commands | {
             "nodes": sorted(patterns),
             "expected_duration_s": sum(durations_s) / len(durations_s) + timings.SERVICE_START_S,
-            "timeout_s": min(3 * max(durations_s) + 60, 86400),
+            "timeout_s": self.scenario.fleet.reboot_timeout_s
+            or min(3 * max(durations_s) + 60, 86400),
         }

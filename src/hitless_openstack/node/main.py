@@ -4,11 +4,20 @@ import json
 import sys
 from collections.abc import Callable
 
-from hitless_openstack.node import containers, ovn, platform, preflight, proxy, tasks
+from hitless_openstack.node import (
+    compute_reload,
+    containers,
+    ovn,
+    platform,
+    preflight,
+    proxy,
+    tasks,
+)
 from hitless_openstack.node.programs import CommandError
 
 PROBLEM_PREFIX = "problem: "
 _FUNCTIONS: list[Callable[..., None]] = [
+    compute_reload.reload_compute,
     containers.replace_container,
     ovn.stop_controller,
     ovn.wait_for_controller,

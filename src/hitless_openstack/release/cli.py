@@ -52,6 +52,7 @@ def generate_files(site_file: Path, source: str, target: str, output: Path) -> N
             site.cloud,
             source,
             inventory.nodes,
+            max_concurrent_live_migrations=site.max_concurrent_live_migrations,
             canary=site.canary,
             max_unpinning_hosts=site.max_unpinning_hosts,
             proxy_sockets=site.proxy_sockets,

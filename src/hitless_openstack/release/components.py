@@ -9,12 +9,12 @@ from collections.abc import Callable
 
 from hitless.protocol.manifest import Component, Requirements
 from hitless_openstack.node import containers, ovn, proxy, tasks
+from hitless_openstack.node.compute_reload import AUTOMATIC_PIN, PIN_VARIABLE, reload_compute
 from hitless_openstack.release.projects import COMPONENT_TYPES, PROJECTS, ProjectName
 from hitless_openstack.release.site import ComponentSettings, ProjectSettings, Site
 
 TOOLS_DIRECTORY = "tools"
 UNPINNED_VARIABLE = "HITLESS_UNPINNED"
-_PIN_VARIABLE = "OS_UPGRADE_LEVELS__COMPUTE"
 _SYSTEM_PATH = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 _RPC_PING = (importlib.resources.files("hitless_openstack.node") / "rpc_ping.py.txt").read_text()
 # A service with no interface is ready once one invocation of its unit has lasted for 5 s.
@@ -112,10 +112,15 @@ class ComponentBuilder:
             timeout_s = math.ceil(self.get_settings(name).stop_timeout_s)
             options["OS_DEFAULT__GRACEFUL_SHUTDOWN_TIMEOUT"] = str(timeout_s)
         pin_prefix: tuple[str, ...] = ()
-        if project == "nova" and (pin := self._release.compute_rpc_pin):
+        if name == "nova-compute":
+            migration_count = self._site.max_concurrent_live_migrations
+            options["OS_DEFAULT__MAX_CONCURRENT_LIVE_MIGRATIONS"] = str(migration_count)
+            # `auto` ignores a forced-down compute, which Nova refuses to enable while it is older.
+            options[PIN_VARIABLE] = AUTOMATIC_PIN
+        elif project == "nova" and (pin := self._release.compute_rpc_pin):
             script = (
                 f'[ "${UNPINNED_VARIABLE}" = {self._release_name} ]'
-                f' || export {_PIN_VARIABLE}={pin}; exec "$@"'
+                f' || export {PIN_VARIABLE}={pin}; exec "$@"'
             )
             pin_prefix = ("sh", "-c", script, "-")
         environment = {"HITLESS_RUN": shlex.join((*pin_prefix, *self.build_prefix(project)))}
@@ -128,7 +133,7 @@ class ComponentBuilder:
                 engine_socket=self._site.container_engine_socket,
                 name=self._get_container(name),
                 image=installation.image.replace("{component}", image_name),
-                variables=[*options, _PIN_VARIABLE],
+                variables=list({**options, PIN_VARIABLE: None}),
             )
             environment["HITLESS_CREATE_CONTAINER"] = shlex.join((*pin_prefix, *command))
         return environment | options
@@ -147,6 +152,13 @@ class ComponentBuilder:
             for section in PROJECTS[project].privsep_sections:
                 options[f"OS_{section.upper()}__HELPER_COMMAND"] = command
         return options
+
+    def build_reload_command(self) -> tuple[str, ...]:
+        return build_tool_command(
+            reload_compute,
+            unit=self.get_unit("nova-compute"),
+            readiness_command=self._build_readiness_command("nova-compute"),
+        )
 
     def build_backup_hold(self, name: str) -> tasks.BackupHold | None:
         if not (self._has_backups and name in ("cinder-scheduler", "cinder-backup")):

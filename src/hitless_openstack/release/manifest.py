@@ -10,6 +10,8 @@ from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.manifest import Manifest, NamedCommand, Reboot, Role, SchemaStep, Service
 from hitless_openstack.config import (
     COMPUTE_ROLE,
+    RELOAD_COMMAND,
+    RELOAD_GROUP_SIZE,
     UNPIN_COMMAND,
     OpenStackConfig,
     get_preflight_command,
@@ -22,6 +24,7 @@ from hitless_openstack.release.components import (
 )
 from hitless_openstack.release.projects import (
     COMPONENT_TYPES,
+    CONDUCTOR_GROUP,
     PROJECTS,
     ComponentType,
     ProjectName,
@@ -42,6 +45,7 @@ _PLATFORM_START_TIMEOUT_S = 180
 _REBOOT_S, _PLATFORM_RESTART_S = 300, 60  # Each includes `install`.
 # The cordon and the checks of a host with 22 servers: alone, and its share of an unpin group's.
 _HOST_CHECKS_S, _UNPIN_CHECKS_S = 5.5, 3.2
+_RELOAD_S = 10  # Of one group of hosts.
 
 
 class ManifestBuilder:
@@ -86,7 +90,7 @@ class ManifestBuilder:
             components,
             self._previous_names,
             tuple(self._schema_steps),
-            (self._build_unpin_command(), *map(self._build_preflight_command, self._role_names)),
+            (*self._build_unpin_commands(), *map(self._build_preflight_command, self._role_names)),
             reboot=self._build_reboot(),
             services=services,
             component_groups={
@@ -98,6 +102,11 @@ class ManifestBuilder:
 
     def _find_groups(self) -> dict[str, str]:
         """Return the group of each component that shares its step with another."""
+        # The hosts follow the conductors, so no step can be both after and beside them.
+        has_cinder_on_hosts = any(
+            COMPONENT_TYPES[name][0] == "cinder"
+            for name in self._list_pinned_components(COMPUTE_ROLE)
+        )
         groups = {
             name: component.group
             for name, (project, component) in COMPONENT_TYPES.items()
@@ -105,15 +114,35 @@ class ManifestBuilder:
             and name in self._component_roles
             # The hold would precede the last node of the whole group.
             and not (project == "cinder" and self._release.cinder_versions_change)
+            and not (component.group == CONDUCTOR_GROUP and has_cinder_on_hosts)
         }
         sizes = collections.Counter(groups.values())
         return {name: group for name, group in groups.items() if sizes[group] > 1}
 
+    def _list_pinned_components(self, role: str | None = None) -> list[str]:
+        return [
+            name
+            for name, roles in self._component_roles.items()
+            if PROJECTS[COMPONENT_TYPES[name][0]].is_pinned and role in (None, *roles)
+        ]
+
+    def _can_reload_hosts(self) -> bool:
+        """A container's unit has no process of Nova to signal, and Cinder needs a restart."""
+        is_alone = self._list_pinned_components(COMPUTE_ROLE) == ["nova-compute"]
+        return is_alone and not self._release.projects["nova"].image
+
     def _estimate_unpin_s(self, config: OpenStackConfig) -> float:
-        host_count = sum(node.role == COMPUTE_ROLE for node in config.nodes)
+        def get_restart_s(role: str) -> float:  # A node's components restart concurrently.
+            return max(map(self._get_duration_s, self._list_pinned_components(role)), default=0)
+
+        roles = [node.role for node in config.nodes]
+        host_count = roles.count(COMPUTE_ROLE)
+        others_s = sum(get_restart_s(role) for role in roles if role != COMPUTE_ROLE)
+        if self._can_reload_hosts():
+            group_count = 1 + math.ceil((host_count - 1) / RELOAD_GROUP_SIZE)
+            return others_s + _HOST_CHECKS_S + group_count * _RELOAD_S
         group_count = math.ceil(host_count / config.get_unpin_limit())
-        restart_count = len(config.nodes) - host_count + group_count
-        return restart_count * self._get_duration_s("nova-compute") + host_count * _UNPIN_CHECKS_S
+        return others_s + group_count * get_restart_s(COMPUTE_ROLE) + host_count * _UNPIN_CHECKS_S
 
     def _check_release(self) -> None:
         release, prefix = self._release, f'releases."{self._name}"'
@@ -179,8 +208,10 @@ class ManifestBuilder:
         for name in names:
             for step in self._list_role_steps(name):
                 steps.add(step)
-                duration_s = self._durations_s.get(step, _HOST_CHECKS_S * ("/" not in step))
-                self._durations_s[step] = duration_s + self._get_duration_s(name)
+                own_s, is_host = self._get_duration_s(name), "/" not in step
+                other_s = self._durations_s.get(step, _HOST_CHECKS_S * is_host)
+                # A group's components restart concurrently, and nova-compute after libvirtd.
+                self._durations_s[step] = other_s + own_s if is_host else max(other_s, own_s)
         return sorted(steps, key=lambda step: ("/" not in step, step))
 
     def _find_boundary(self, project: ProjectName, steps: list[str]) -> str:
@@ -221,10 +252,12 @@ class ManifestBuilder:
             command = (*prefix, program, *(f"--config-file={path}" for path in paths), *arguments)
             yield SchemaStep(f"{project}_{name}", item.phase, command=command, role=roles[0])
 
-    def _build_unpin_command(self) -> NamedCommand:
+    def _build_unpin_commands(self) -> Iterator[NamedCommand]:
         arguments = (f"{_UNIT_DIRECTORY}/unpinned.env", f"{UNPINNED_VARIABLE}={self._name}")
-        pinned = (n for n in self._component_roles if PROJECTS[COMPONENT_TYPES[n][0]].is_pinned)
-        return NamedCommand(UNPIN_COMMAND, ("sh", "-c", _UNPIN_SCRIPT, *arguments), tuple(pinned))
+        pinned = tuple(self._list_pinned_components())
+        yield NamedCommand(UNPIN_COMMAND, ("sh", "-c", _UNPIN_SCRIPT, *arguments), pinned)
+        if self._can_reload_hosts():
+            yield NamedCommand(RELOAD_COMMAND, self._builder.build_reload_command())
 
     def _build_preflight_command(self, role: str) -> NamedCommand:
         builder, site = self._builder, self._site
@@ -267,6 +300,7 @@ class ManifestBuilder:
             settings.undo,
             verify_undo,
             settings.expected_duration_s or (_REBOOT_S if settings.reboot else _PLATFORM_RESTART_S),
+            settings.timeout_s,
         )
 
     def _build_verify_command(self, release_name: str) -> tuple[str, ...]:

@@ -35,7 +35,9 @@ class Project(NamedTuple):
 
 
 _BASE, _WORKERS = "base-services", "workers"
-_NOVA_APIS, _OVN_DATABASES = "nova-apis", "ovn-databases"
+_NOVA_APIS, _OVN_CENTRAL = "nova-apis", "ovn-central"
+# The last of Cinder's services and the first of Nova's. Both canaries soak before the hold.
+CONDUCTOR_GROUP = "conductor-and-cinder-api"
 PROJECTS: dict[ProjectName, Project] = {
     "keystone": Project(
         (
@@ -73,7 +75,12 @@ PROJECTS: dict[ProjectName, Project] = {
             ComponentType("cinder-scheduler", topic="cinder-scheduler", group=_BASE),
             ComponentType("cinder-volume", topic="cinder-volume", group=_WORKERS),
             ComponentType("cinder-backup", topic="cinder-backup"),
-            ComponentType("cinder-api", is_proxied=True, warm_up_path="/v3/types?limit=1"),
+            ComponentType(
+                "cinder-api",
+                is_proxied=True,
+                warm_up_path="/v3/types?limit=1",
+                group=CONDUCTOR_GROUP,
+            ),
             SchemaCommand("migrate", "contract", "cinder-manage db online_data_migrations"),
         ),
         config_files=("/etc/cinder/cinder.conf",),
@@ -102,7 +109,7 @@ PROJECTS: dict[ProjectName, Project] = {
             SchemaCommand("sync", "expand", "nova-manage db sync"),
             SchemaCommand("check", "expand", "nova-status upgrade check", allows_warnings=True),
             # No pin covers the RPCs to conductors and schedulers, and any may get a request.
-            ComponentType("nova-conductor", topic="conductor"),
+            ComponentType("nova-conductor", topic="conductor", group=CONDUCTOR_GROUP),
             ComponentType("nova-scheduler", topic="scheduler"),
             ComponentType(
                 "nova-api", is_proxied=True, warm_up_path="/v2.1/flavors?limit=1", group=_NOVA_APIS
@@ -121,8 +128,7 @@ PROJECTS: dict[ProjectName, Project] = {
     "ovn": Project(
         (
             ComponentType("ovn-controller", 1),  # Its wait overlaps the restart of nova-compute.
-            ComponentType("ovn-nb", 2, group=_OVN_DATABASES),
-            ComponentType("ovn-sb", 2, group=_OVN_DATABASES),
+            # Any ovsdb-server serves any schema, so all restarts can follow in one step.
             *(
                 SchemaCommand(
                     f"convert_{name}",
@@ -133,7 +139,10 @@ PROJECTS: dict[ProjectName, Project] = {
                 )
                 for name in ("sb", "nb")
             ),
-            ComponentType("ovn-northd", 2),
+            ComponentType("ovn-nb", 2, group=_OVN_CENTRAL),
+            ComponentType("ovn-sb", 2, group=_OVN_CENTRAL),
+            # Its duration includes that of the databases.
+            ComponentType("ovn-northd", 4, after=("ovn-nb", "ovn-sb"), group=_OVN_CENTRAL),
         )
     ),
 }

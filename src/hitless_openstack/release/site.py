@@ -46,6 +46,7 @@ class Platform(Strict, frozen=True):
     undo: tuple[str, ...] = ()
     reboot: tuple[str, ...] = ("systemctl", "reboot")  # Empty if `install` and `undo` restart.
     expected_duration_s: Seconds | None = None
+    timeout_s: Seconds = 900  # Of each command. A host that has not returned by then is lost.
 
     def __post_init__(self) -> None:
         if self.nodes and not (self.install and self.undo and self.versions):
@@ -56,6 +57,8 @@ class Release(Strict, frozen=True):
     projects: dict[ProjectName, Installation]
     compute_rpc_pin: Annotated[str, Meta(pattern=r"^([0-9]+\.[0-9]+)?$")] = ""
     platform: Platform = Platform()
+    # OVN requires this order for a span beyond its next LTS release. Off otherwise, since no host
+    # then binds a port before its turn.
     ovn_central_first: bool = False
     # An old Cinder service cannot start once all of one kind report newer versions.
     cinder_versions_change: bool = False
@@ -73,6 +76,8 @@ class Site(Strict, frozen=True):
     cell_config_files: tuple[tuple[str, ...], ...] = ()  # Of each further Nova cell.
     canary: CanaryConfig | None = None
     max_unpinning_hosts: Annotated[int, Meta(ge=1)] | None = None
+    # Replaces the computes' option, whose default of 1 leaves a link idle during Nova's overhead.
+    max_concurrent_live_migrations: Annotated[int, Meta(ge=1)] = 4
     nodes: dict[str, NodeSettings] = {}
     components: dict[str, ComponentSettings] = {}
     projects: dict[ProjectName, ProjectSettings] = {}

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 
 from hitless.orchestrator.planning.drain.bandwidth import Bandwidth
 from hitless.orchestrator.planning.drain.planner import Planner
+from hitless.orchestrator.planning.dry_run.loop import DeadlockError
 from hitless.placement import rules
 from hitless_lab.layout import PlannedHost, expand_scenario
 from hitless_lab.scenario import convert_scenario
 from hitless_lab.simulator.driver import SimulatedDriver
 from hitless_lab.simulator.export import format_scenario
 from hitless_lab.simulator.ledger import Ledger
-from hitless_lab.simulator.loop import DeadlockError, get_time, run_virtual
+from hitless_lab.simulator.loop import get_time, run_virtual
 from hitless_lab.simulator.network import Network
 from hitless_lab.simulator.run import Simulation, simulate_scenario
 from tests.support.simulation import build_scenario

@@ -6,6 +6,7 @@ import pytest
 
 from hitless_lab.simulator.node import SimulatedNode
 from hitless_lab.simulator.schedules import (
+    FIRST_COPY_AHEAD_SEED,
     Schedule,
     draw_schedule,
     list_exhaustive_schedules,
@@ -21,6 +22,11 @@ def find_failures(schedules):
 @pytest.mark.parametrize("first_seed", [0, 30])
 def test_random_schedules(first_seed):
     assert find_failures(map(draw_schedule, range(first_seed, first_seed + 30))) == {}
+
+
+def test_random_schedules_with_copy_ahead():
+    seeds = range(FIRST_COPY_AHEAD_SEED, FIRST_COPY_AHEAD_SEED + 20)
+    assert find_failures(map(draw_schedule, seeds)) == {}
 
 
 def test_a_sample_of_the_exhaustive_schedules():

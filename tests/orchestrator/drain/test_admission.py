@@ -14,12 +14,12 @@ from tests.support.simulation import build_scenario, run_passing_simulation
 def test_switched_migration_yields_most_of_its_rate(monkeypatch, has_switched, expected_count):
     copy_memory, running_counts = Migrator._copy_memory, []
 
-    async def copy_and_wait_for_routes(self, move, guest, *arguments):
+    async def copy_and_wait_for_routes(self, move, copy):
         running_counts.append(len(self._copy_tasks))
-        result = await copy_memory(self, move, guest, *arguments)
+        result = await copy_memory(self, move, copy)
         running = self.unfinished[move.migration_id]
         self.unfinished[move.migration_id] = replace(running, has_switched=has_switched)
-        self._checker.observe_migration_end(guest.plan)
+        self._checker.observe_migration_end(copy.guest.plan)
         await asyncio.sleep(20)
         return result
 

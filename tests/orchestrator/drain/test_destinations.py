@@ -2,9 +2,10 @@ import collections
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hitless.orchestrator.planning.drain.destinations import describe_shortage, plan_drain
-from hitless.orchestrator.planning.drain.fleet import Fleet
+from hitless.orchestrator.planning.drain.fleet import Claim, Fleet
 from hitless.orchestrator.planning.drain.links import Link
 from hitless.placement.model import Guest, Host
 
@@ -129,3 +130,57 @@ def test_evicts_a_larger_guest_from_the_only_permitted_rack():
     ]
     _, plan = plan_first_host(hosts, allow_evictions=True)
     assert (list_destinations(plan), plan.evictions[0].destination) == (["full"], "other-rack")
+
+
+def test_joins_fragments_into_the_blocks_of_the_reserve():
+    hosts = [create_host(name, 120, [40, 40, 20]) for name in "abcdefgh"]
+    hosts = [create_host("source", 120, [20]), *hosts]
+    assert plan_first_host(hosts, reserve_ratio=0.08)[1].missing_reserve_mib == 80
+    _, plan = plan_first_host(hosts, reserve_ratio=0.08, allow_evictions=True)
+    assert (plan.is_feasible, [item.guest.memory_mib for item in plan.evictions]) == (
+        True,
+        [20, 20],
+    )
+
+
+def test_small_guest_fills_a_fragment_only_if_memory_limits_the_pool():
+    for spare_mib, expected_name in ((80, "fragment"), (800, "upgraded")):
+        hosts = [
+            create_host("source", 100, [10]),
+            create_host("fragment", 130, [40, 40, 40]),
+            create_host("upgraded", spare_mib, preferred=True),
+        ]
+        assert list_destinations(plan_first_host(hosts, reserve_ratio=0.15)[1]) == [expected_name]
+
+
+def test_claim_counts_once_before_and_after_the_ledger_shows_it():
+    source, spare = create_host("source", 100, [40]), create_host("spare", 100)
+    fleet, _ = plan_first_host([source, spare])
+    fleet.add_claim(claim := Claim("source", [(source.guests[0], "spare")]))
+    assert fleet.pools["general"].free_mib == 60
+    fleet.update({"spare": replace(spare, claimed_mib=40, incoming=source.guests, revision=1)})
+    assert fleet.pools["general"].free_mib == 60
+    fleet.remove_claim(claim)
+    assert (fleet.pools["general"].free_mib, fleet.hosts["source"]) == (120, source)
+
+
+def create_fragmented_pool(source_sizes_mib, *, is_host_returning):
+    """Its reserve of 10% has room for two guests of 32 MiB in one half. One host can hold three."""
+    return [
+        create_host("source", 128, source_sizes_mib),
+        create_host("upgraded", 96, preferred=True),
+        create_host("returning", 128, cordons=("upgrade" if is_host_returning else "operator",)),
+        *(create_host(f"old-{index}", 128, [32, 32, *[8] * 6]) for index in range(10)),
+    ]
+
+
+def test_small_guests_leave_the_large_blocks_of_the_reserve():
+    _, plan = plan_first_host(create_fragmented_pool([32, 16, 16], is_host_returning=True), 0.1)
+    assert plan.is_feasible
+    assert [name.split("-")[0] for name in list_destinations(plan)] == ["upgraded", "old", "old"]
+
+
+def test_drain_waits_for_large_blocks_only_while_a_host_is_returning():
+    for is_host_returning, missing_mib in ((True, 32), (False, 0)):
+        hosts = create_fragmented_pool([32, 32], is_host_returning=is_host_returning)
+        assert plan_first_host(hosts, 0.1)[1].missing_reserve_mib == missing_mib

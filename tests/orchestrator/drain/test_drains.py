@@ -7,13 +7,15 @@ import pytest
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
 from hitless.orchestrator.planning.drain.early_start import EarlyStarts
-from hitless.orchestrator.planning.drain.planner import Planner, create_planner
+from hitless.orchestrator.planning.drain.planner import create_planner
+from hitless.orchestrator.planning.drain.reservations import Reservations
 from hitless.orchestrator.runtime.drain_support import DrainSupport
+from hitless.server.api.messages import PolicyChange
 from hitless_lab.layout import PlannedGuest, PlannedHost, expand_scenario
 from hitless_lab.simulator.checker import CapacityChecker, Findings
 from hitless_lab.simulator.loop import run_virtual
 from hitless_lab.simulator.run import Simulation, simulate_scenario
-from tests.orchestrator.harness import on_virtual_loop
+from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.support.simulation import (
     build_scenario,
     list_entries,
@@ -74,11 +76,12 @@ def test_early_starts_shorten_a_drain_that_memory_limits(monkeypatch):
 
 
 def test_checker_rejects_an_early_start_without_a_returning_host(monkeypatch):
-    def reserve_first_guest(planner, host, assignments, cordon=None):
-        return reserve_moves(planner, host, assignments[:1], cordon)
+    def reserve_first_guest(reservations, host, assignments, cordon=None, **options):
+        moves = assignments[:1] if cordon else assignments
+        return reserve_moves(reservations, host, moves, cordon, **options)
 
-    reserve_moves = Planner._reserve_moves
-    monkeypatch.setattr(Planner, "_reserve_moves", reserve_first_guest)
+    reserve_moves = Reservations.reserve_moves
+    monkeypatch.setattr(Reservations, "reserve_moves", reserve_first_guest)
     assert "began without a destination" in simulate_full_fleet().violations[0].detail
 
 
@@ -339,4 +342,15 @@ def test_the_last_wave_drains_before_it_switches():
     simulation, _ = run_passing_simulation(scenario)
     starts = list_records(simulation, records.MaintenanceStarted)
     strategies = [start.strategy for start in starts if start.runs_guests]
-    assert strategies == ["switch"] * 6 + ["reboot"] * 2 + ["switch"] * 4
+    assert strategies == ["switch"] + ["reboot"] * 2 + ["switch"] * 9
+
+
+@on_virtual_loop
+async def test_smaller_reserve_ends_a_pause_for_capacity():
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 7]]}) as cloud:
+        await cloud.apply(create_reserve_ratio=0.6)
+        await cloud.wait_for_state("paused")
+        assert cloud.list_pause_reasons() == {"insufficient_capacity"}
+        changes = PolicyChange(create_reserve_ratio=0).get_changes()
+        await cloud.orchestrator.change_policy(changes, actor=ACTOR)
+        await cloud.wait_for_state("ready_to_finalize")

@@ -1,8 +1,12 @@
 """Drains beside hosts whose links carry less than they declare, on the simulator."""
 
+import statistics
+
 from hitless.orchestrator.model import records
 from hitless.orchestrator.planning.drain.speeds import MAX_SAMPLE_AGE_S, Speeds
+from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless.placement.model import Host
+from hitless_lab.simulator.migrator import Migrator
 from tests.support.simulation import (
     build_scenario,
     list_entries,
@@ -54,6 +58,20 @@ def test_two_slow_hosts_stand_for_their_rack_until_one_migration_is_normal():
     assert list_slow_names(speeds) == ["host-0", "host-1"]
 
 
+def test_rack_that_is_slow_with_two_racks_clears_their_hosts():
+    speeds = Speeds()
+    for source, destination in ((0, 4), (1, 5)):
+        speeds.add_sample(HOSTS[source], HOSTS[destination], 10, now=0)
+    assert len(list_slow_names(speeds)) == 8
+    speeds.add_sample(HOSTS[0], HOSTS[8], 10, now=0)
+    assert list_slow_names(speeds) == ["host-0", "host-1", "host-2", "host-3"]
+
+
+def test_short_slow_migration_is_neither_slow_nor_normal():
+    assert Speeds().compute_factor(100, expected_s=0.5, elapsed_s=2) == 1
+    assert not Speeds().is_normal(100, expected_s=0.5, elapsed_s=2)
+
+
 def test_engine_that_never_fills_its_link_is_typical():
     speeds = Speeds()
     for _ in range(10):
@@ -81,9 +99,77 @@ def test_slow_source_gives_up_its_slot_and_is_drained_after_it_recovers():
     assert timing.slowest_nodes[0].duration_s < 700  # It would hold its slot for over 1,500 s.
 
 
+def test_slow_rack_that_cannot_wait_takes_no_more_slots_than_its_uplink_serves():
+    when = {"event": "drain_started", "ordinal": 12}
+    fault = {"id": "slow", "when": when, "action": "slow_host", "target": {"rack": 1}}
+    scenario = build_racks(fault | {"speed_ratio": 0.1})
+    open_hosts, peaks = set(), []
+
+    def count_slow_hosts(simulation, record):
+        if isinstance(record, records.MaintenanceStarted) and record.rack == "rack-1":
+            hosts = simulation.world.ledger.hosts
+            open_hosts.add(record.node)
+            peaks.append((sum(bool(hosts[n].guests) for n in open_hosts), len(completed_hosts)))
+        elif isinstance(record, records.MaintenanceEnded):
+            open_hosts.discard(record.node)
+            completed_hosts.add(record.node)
+
+    completed_hosts = set()
+    run_passing_simulation(scenario, count_slow_hosts)
+    assert max(count for count, completed_count in peaks if completed_count < 35) <= 2
+    assert len(peaks) <= 10  # Of 8 hosts, two have given up a slot once.
+
+
+def build_racks(*faults):
+    return build_scenario(
+        48,
+        8192,
+        upgrade={"max_hosts_in_maintenance": 8},
+        fleet={"racks": [{"count": 6, "host_count": 8}]},
+        migration={"rack_uplink_mib_per_s": 200},
+        faults=list(faults),
+    )
+
+
+def record_uplink_rates(monkeypatch, rack):
+    """Return a list that gets the admitted rates out of `rack` whenever one is added."""
+    start, samples = Migrator.start, []
+
+    def record_start(migrator, migration_id, *limits):
+        start(migrator, migration_id, *limits)
+        plans = migrator._ledger.plans
+        rates = {
+            key: item.link_mib_per_s
+            for key, item in migrator.unfinished.items()
+            if item.state == "running"
+            and plans[item.move.source].rack == rack != plans[item.move.destination].rack
+        }
+        if migration_id in rates:
+            samples.append(list(rates.values()))
+
+    monkeypatch.setattr(Migrator, "start", record_start)
+    return samples
+
+
+def test_slow_uplink_admits_its_measured_rate(monkeypatch):
+    samples = record_uplink_rates(monkeypatch, "rack-1")
+    fault = {"id": "slow", "when": {"event": "upgrade_started"}, "action": "set_rack_uplink"}
+    run_passing_simulation(build_racks(fault | {"target": {"host": 8}, "mib_per_s": 20}))
+    assert statistics.median(map(sum, samples)) < 30
+    assert statistics.median(map(len, samples)) <= 2
+
+
+def test_rack_with_packet_loss_sends_one_migration_at_a_time(monkeypatch):
+    samples = record_uplink_rates(monkeypatch, "rack-1")
+    monkeypatch.setattr(DrainSupport, "lossy_hosts", ["host-8"])
+    run_passing_simulation(build_racks())
+    assert set(map(len, samples)) == {1}
+
+
 def test_busy_guest_leaves_a_degraded_destination_for_a_healthy_one():
     scenario = build_scenario(
         3,
+        upgrade={"wave_ratios": [0.5]},  # Both destinations are switched before the drain.
         fleet={
             "host_classes": [{"count": 2, "memory_mib": 1024}, {"count": 1, "memory_mib": 384}],
             "reboot_required_ranges": [[0, 0]],
@@ -108,3 +194,18 @@ def test_busy_guest_leaves_a_degraded_destination_for_a_healthy_one():
         ("host-2", "aborted"),
         ("host-1", "completed"),
     ]
+
+
+def test_busy_guest_behind_a_link_that_is_slow_for_an_hour_needs_no_operator():
+    fault = build_slow_fault("drain_started", speed_ratio=0.1, target={"host": 3}, duration_s=3600)
+    guest = {"name": "busy", "hosts": [3], "memory_mib": 64, "dirty_mib_per_s": 30.0}
+    scenario = build_scenario(
+        guests={"named_guests": [guest | {"working_set_ratio": 0.4}]},
+        faults=[fault],
+        deadline_s=5000,
+        expected={"allowed_pauses": ["migration_not_converging"]},
+    )
+    simulation, report = run_passing_simulation(scenario)
+    pauses = list_records(simulation, records.Paused)
+    assert pauses and not any(item.needs_resume for item in pauses)
+    assert report.makespan_s < 3600 + MAX_SAMPLE_AGE_S + 100

@@ -16,12 +16,13 @@ THROTTLE = {"max_throttle_ratios": {"general": 0.4}}
 
 @pytest.fixture(autouse=True)
 def unreachable_hosts(monkeypatch):
-    """As in the built-in cloud, a started migration ends only once both hosts have reported."""
+    """As below cap 5, a started migration ends only once both hosts have reported."""
     names, finish = set(), Migrator._finish
 
     def finish_when_reachable(self, move, reason):
-        is_started = self.unfinished[move.migration_id].state != "reserved"
-        if is_started and names & {move.source, move.destination}:
+        copy = self._copies.get(move.migration_id)
+        if copy and names & {move.source, move.destination}:
+            self._checker.observe_idle_copy(copy.guest.plan)  # It sends nothing more.
             asyncio.get_running_loop().call_later(1, finish_when_reachable, self, move, reason)
         else:
             finish(self, move, reason)
@@ -153,3 +154,16 @@ async def test_changed_throttle_applies_to_the_running_operation():
         assert {item.reason for item in status.blockers} == {"migration_not_converging"}
         await cloud.orchestrator.change_policy(THROTTLE, actor=ACTOR)
         await cloud.wait_for_state("ready_to_finalize", 900)
+
+
+@on_virtual_loop
+async def test_source_is_upgraded_after_its_destination_dies_in_a_copy():
+    async with Cloud(fleet=REBOOTS) as cloud:
+        await cloud.apply(max_deferred_hosts=2)
+        await cloud.wait_until(lambda: len(cloud.list_changed_hosts()) == 2, 900, 1)
+        await cloud.wait_until(lambda: cloud.world.migrator._copy_tasks)
+        move = cloud.world.migrator.unfinished[next(iter(cloud.world.migrator._copy_tasks))].move
+        cloud.stop_component(move.destination, "compute_agent")
+        await asyncio.sleep(3600)
+        assert move.destination in cloud.orchestrator.state.deferred_hosts
+        assert move.source in cloud.list_changed_hosts()

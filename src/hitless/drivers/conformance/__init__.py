@@ -1,7 +1,7 @@
 """Checks a driver against the contract in `hitless.orchestrator.driver`. See docs/drivers.md."""
 
 from hitless.drivers.capabilities import detect_capabilities
-from hitless.drivers.conformance import cordon, core, hosts, members, migration, schema
+from hitless.drivers.conformance import copy_ahead, cordon, core, hosts, members, migration, schema
 from hitless.drivers.conformance.harness import Harness
 from hitless.drivers.conformance.session import Check, ConformanceError, Session
 
@@ -10,7 +10,7 @@ __all__ = ["ConformanceError", "Harness", "list_checks", "run_check"]
 # A module is named after its capability, and each of its `check_` functions is a check.
 _CHECKS: dict[str, Check] = {
     f"{module.__name__.rpartition('.')[2]}.{name.removeprefix('check_')}": function
-    for module in (core, members, schema, cordon, hosts, migration)
+    for module in (core, members, schema, cordon, hosts, migration, copy_ahead)
     for name, function in vars(module).items()
     if name.startswith("check_")
 }

@@ -48,3 +48,12 @@ class Harness(Protocol):
 
     async def finish_migration(self, move: Move) -> None:
         """`migration`: let the started `move` complete, cleanup included."""
+
+    async def enable_copy_ahead(self) -> None:
+        """`copy_ahead`: remove any obstacle, such as an old version. Precedes every other call."""
+
+    async def finish_first_round(self, move: Move) -> None:
+        """`copy_ahead`: let the copy of `move` go as far as the cloud allows it to."""
+
+    async def finish_abort(self, move: Move) -> None:
+        """`copy_ahead`: let both hosts clean up after the cancelled copy of `move`."""

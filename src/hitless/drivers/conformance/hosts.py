@@ -32,6 +32,21 @@ async def check_cordon_raises_revision(session: Session) -> None:
     require_equal(host.cordons, ("upgrade",), "the next leader's Host.cordons")
 
 
+async def check_exchange_matches_guarantees(session: Session) -> None:
+    driver, node = await session.elect_leader(), session.node
+    if not driver.guarantees.exchanges_cordons:
+        return
+    require_equal(driver.get_saved_cordons(node), None, "the saved cordons beside an exchange")
+    for _ in range(2):
+        returned = (await driver.exchange_cordons({}, [node], "upgrade")).get(node)
+        host = await load_host(driver, node)
+        require_equal(host.cordons, ("upgrade",), "Host.cordons of an added host")
+        require(returned in (None, host), f"the exchange returned the outdated host {returned}")
+    for _ in range(2):
+        await driver.exchange_cordons({node: None}, [], "upgrade")
+        require_equal((await load_host(driver, node)).cordons, (), "a released host's cordons")
+
+
 async def load_host(driver: DriverAdapter, name: str) -> Host:
     if (host := await driver.get_host(name)) is None:
         raise ConformanceError(f"get_host({name!r}) is None")

@@ -1,16 +1,17 @@
 """Checks of the capability `migration`."""
 
 import asyncio
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from hitless.drivers.adapter import DriverAdapter
 from hitless.drivers.conformance.hosts import load_host
 from hitless.drivers.conformance.session import Session, require, require_equal, require_error
-from hitless.orchestrator.driver import BlockedError, Move
+from hitless.orchestrator.driver import BlockedError, Migration, Move
 
 _COMPLETION_TIMEOUT_S = 60.0
-_LINK_MIB_PER_S = 100.0
+LINK_MIB_PER_S = 100.0
 
 
 async def check_reservation_is_durable_and_idempotent(session: Session) -> None:
@@ -50,7 +51,7 @@ async def check_cancel_releases_reservation(session: Session) -> None:
     await _reserve(driver, move)
     for _ in range(2):
         await driver.cancel_migration(move.migration_id)
-        await driver.start_migration(move.migration_id, _LINK_MIB_PER_S, 0)  # A delayed request.
+        await driver.start_migration(move.migration_id, LINK_MIB_PER_S, 0)  # A delayed request.
         require_equal(await _list_states(driver, move), [(move, "aborted")], "the migrations")
     require_equal(await _list_states(driver), [], "the unfinished migrations")
     host = await load_host(driver, move.destination)
@@ -68,13 +69,28 @@ async def check_migration_moves_guest(session: Session) -> None:
     move, driver = await session.harness.create_move(), await session.elect_leader()
     await _reserve(driver, move)
     for _ in range(2):
-        await driver.start_migration(move.migration_id, _LINK_MIB_PER_S, 0)
+        await driver.start_migration(move.migration_id, LINK_MIB_PER_S, 0)
         driver = await session.elect_leader()
     await session.harness.finish_migration(move)
+    await require_completion(driver, move)
+
+
+async def wait_for_migration(
+    driver: DriverAdapter, move: Move, condition: Callable[[Migration], bool]
+) -> Migration:
+    """Return the migration once it meets `condition`, or as it is after the timeout."""
     loop = asyncio.get_running_loop()
     deadline = loop.time() + _COMPLETION_TIMEOUT_S
-    while await _list_states(driver) and loop.time() < deadline:
+    while True:
+        migrations = await driver.get_migrations([move.migration_id])
+        require_equal([item.move for item in migrations], [move], "the migrations")
+        if condition(migrations[0]) or loop.time() >= deadline:
+            return migrations[0]
         await driver.wait_for_change(0.1)
+
+
+async def require_completion(driver: DriverAdapter, move: Move) -> None:
+    await wait_for_migration(driver, move, lambda item: item.state in ("completed", "aborted"))
     require_equal(await _list_states(driver, move), [(move, "completed")], "the migrations")
     for name in (move.source, move.destination):
         host = await load_host(driver, name)

@@ -46,6 +46,9 @@ class GuestCommands(Strict, frozen=True):
     max_age_s: Seconds = 30  # Of a listing that only plans depend on.
     # A migration is cancelled once it has copied this multiple of its guest's memory.
     max_copy_ratio: Annotated[float, Meta(gt=1, le=1000)] = 4
+    # `list` and `observe` answer many requests, which saves a process start for each. Off, since
+    # they then need a loop; turn it on from a few hundred hosts (journal/design/static-guests.md).
+    keeps_running: bool = False
 
 
 class Inventory(Strict, frozen=True):

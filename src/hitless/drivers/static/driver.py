@@ -87,6 +87,8 @@ class StaticDriver:
 
     async def close(self) -> None:
         await self._hosts.tasks.cancel()
+        await self._fleet.tasks.cancel()
+        self._runner.close()
         if self._probe:
             await self._probe.close()
         await self._database.close()
@@ -184,11 +186,16 @@ class StaticDriver:
             if not item.reachable
         ] or await self._commands.run_checks(status)
         if not blockers and self._hosts.has_guests(node):
-            try:
-                await self._hosts.load_listing(node)
-            except BlockedError as error:
-                return [Blocker("step_failed", node, item.detail) for item in error.blockers]
+            return await self._check_listing(node)
         return blockers
+
+    async def _check_listing(self, node: str) -> list[Blocker]:
+        """Not `member_unreachable`: the node agent answers, which would end that pause at once."""
+        try:
+            await self._hosts.load_listing(node)
+        except BlockedError as error:
+            return [Blocker("step_failed", node, item.detail) for item in error.blockers]
+        return []
 
     async def check_cloud(self) -> list[Blocker]:
         blockers = await self._fleet.find_inventory_blockers() + await self._find_guest_blockers()
@@ -264,7 +271,8 @@ class StaticDriver:
         """`cordon` has already waited for ROLE.drain."""
         await self._load_inventory()
         if self._hosts.has_guests(node):
-            await self._hosts.load_listing(node)
+            if blockers := await self._check_listing(node):
+                raise BlockedError(*blockers)
             host = self._hosts.describe_hosts([node])[node]
             if guests := host.guests + host.incoming:
                 detail = f"still has {len(guests)} guests, such as {guests[0].guest_id}"

@@ -4,6 +4,7 @@ The inventory registers a node, and only `hitless host remove` deregisters it. S
 outdated file cannot overlook a node that still runs the old release.
 """
 
+import asyncio
 import collections
 import os
 from collections.abc import Collection
@@ -17,7 +18,9 @@ from hitless.orchestrator.model.cordons import replace_maintenance_owners
 from hitless.orchestrator.runtime.calls import map_concurrently
 from hitless.protocol.configuration import ConfigurationError, load_toml
 from hitless.protocol.node_api import NodeApi, NodeRefusedError, NodeStatus, NodeUnreachableError
+from hitless.rpc.tasks import TaskSet
 
+_RETRY_WAIT_S = 0.25  # For a node that has returned.
 _UNKNOWN_COMPONENT = "node_agent"  # The only member of a node that has never answered.
 
 
@@ -31,6 +34,9 @@ class Fleet:
         schema: StaticSchema,
     ) -> None:
         self.reachable_nodes: set[str] = set()  # Their agents answered the latest request.
+        self.tasks = TaskSet()
+        self._silent_nodes: set[str] = set()  # Theirs did not.
+        self._retries: dict[str, asyncio.Task[NodeStatus | None]] = {}
         self._schema = schema
         self._path = inventory_path
         self._store = store
@@ -66,7 +72,11 @@ class Fleet:
         return status
 
     async def request_statuses(self, names: Collection[str]) -> dict[str, NodeStatus]:
-        """Omit the nodes that do not answer."""
+        """Omit the nodes that do not answer.
+
+        One that was already silent is asked in the background, or each gate and each selection of
+        a host would wait for its timeout.
+        """
 
         async def get_status(node: str) -> NodeStatus | None:
             try:
@@ -74,7 +84,18 @@ class Fleet:
             except (NodeUnreachableError, NodeRefusedError):
                 return None
 
-        statuses, _ = await map_concurrently(get_status, names)
+        self._retries = {name: task for name, task in self._retries.items() if not task.done()}
+        silent_names = self._silent_nodes.intersection(names)
+        new_retries = {
+            name: self.tasks.spawn_isolated(get_status(name))
+            for name in silent_names - self._retries.keys()
+        }
+        self._retries |= new_retries
+        retries = {name: self._retries[name] for name in silent_names}
+        statuses, _ = await map_concurrently(get_status, set(names) - silent_names)
+        if new_retries:
+            await asyncio.wait(new_retries.values(), timeout=_RETRY_WAIT_S)
+        statuses |= {name: task.result() for name, task in retries.items() if task.done()}
         await self._save_releases()
         return {name: status for name, status in statuses.items() if status}
 
@@ -142,7 +163,9 @@ class Fleet:
             status = self._latest_statuses[node] = await self._nodes.get_status(node)
         except NodeUnreachableError:
             self.reachable_nodes.discard(node)
+            self._silent_nodes.add(node)
             raise
+        self._silent_nodes.discard(node)
         self.reachable_nodes.add(node)
         return status
 

@@ -16,6 +16,13 @@ import msgspec
 from hitless.linux.files import write_file
 from hitless.linux.processes import open_process, read_start_time
 from hitless.linux.scheduling import can_boost, replace_policy
+from hitless.node.logs import (
+    LogPosition,
+    ProcessOutput,
+    append_excerpt,
+    get_log_position,
+    read_process_excerpt,
+)
 from hitless.node.releases import StagedRelease
 from hitless.protocol.configuration import NodeConfig
 from hitless.protocol.diagnostics import (
@@ -36,6 +43,13 @@ Phase = Literal["starting", "idle", "activating", "serving", "stopping"]
 
 class ServiceError(Exception):
     """A service failed, exited or did not answer in time."""
+
+    output: ProcessOutput | None = None  # Of the process that has failed.
+
+    async def describe(self) -> str:
+        """Return the message with the last lines of `output`."""
+        excerpt = await read_process_excerpt(self.output) if self.output else ""
+        return append_excerpt(str(self), excerpt)
 
 
 class ProcessRecord(msgspec.Struct, frozen=True):
@@ -105,6 +119,8 @@ class ServiceProcess:
         self.exited = asyncio.Event()
         self.on_exit: Callable[[], None] = lambda: None
         self.channel: Channel | None = None
+        self._log_start = get_log_position()
+        self._log_end: LogPosition | None = None
         self._path = path
         self._child = child
         self._command_ids = itertools.count()
@@ -115,13 +131,16 @@ class ServiceProcess:
     @classmethod
     def launch(cls, config: NodeConfig, release: StagedRelease, name: str) -> "ServiceProcess":
         component, launch = release.components[name], create_launch(config, release, name)
+        log_start = get_log_position()  # The child can write before its record exists.
         child = spawn_command(config, release, component, component.command, launch=launch)
         try:
-            return cls.record_start(config, component, launch, child.pid, child)
+            process = cls.record_start(config, component, launch, child.pid, child)
         except OSError:
             child.kill()
             child.wait()
             raise
+        process._log_start = log_start
+        return process
 
     @classmethod
     def record_start(
@@ -274,6 +293,14 @@ class ServiceProcess:
         self.send_kill()
         await self.exited.wait()
 
+    async def kill_after_failure(self, error: ServiceError) -> None:
+        """Its lines are read later, so that they do not delay the predecessor's restart."""
+        await self.kill()
+        error.output = self.locate_output()
+
+    def locate_output(self) -> ProcessOutput:
+        return ProcessOutput(self.record.pid, self._log_start, self._log_end or get_log_position())
+
     def describe_exit(self) -> str:
         return "exited" if self._child is None else f"exited with {self._child.returncode}"
 
@@ -285,6 +312,7 @@ class ServiceProcess:
     def _handle_exit(self) -> None:
         asyncio.get_running_loop().remove_reader(self._pidfd)
         os.close(self._pidfd)
+        self._log_end = get_log_position()
         if not self.is_supervised:
             # The workers of a pre-forking service must not outlive it and keep its port.
             with contextlib.suppress(ProcessLookupError):

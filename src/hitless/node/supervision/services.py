@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterable, Mapping
 import msgspec
 
 from hitless.node.releases import ReleaseStore, StagedRelease
+from hitless.node.supervision.external import ExternalSupervisor
 from hitless.node.supervision.holder_client import HolderClient
 from hitless.node.supervision.launching import launch_together
 from hitless.node.supervision.process import (
@@ -90,6 +91,8 @@ class ComponentManager:
         await launch_together(self._config, release, unprepared, track)
         preparations = (self.supervisors[name].prepare(release) for name in names)
         for result in await asyncio.gather(*preparations, return_exceptions=True):
+            if isinstance(result, ServiceError):
+                raise ServiceError(await result.describe())
             if result is not None:
                 raise result
 
@@ -152,14 +155,14 @@ class ComponentManager:
         supervisor = previous
         try:
             await self._remove_former_names(name, release)
-            if supervisor is None or get_unit(supervisor.release, name) != get_unit(release, name):
+            if supervisor is None or not _keeps_supervisor(supervisor.release, release, name):
                 if previous is not None:
                     await previous.remove(release)
                 supervisor = self._add_supervisor(name, release)
             return StepOutcome("succeeded", handoff_pause_ms=await supervisor.switch(release))
         except ServiceError as error:
             _log.error("switch to release %s failed: %s", release.name, error)
-            return StepOutcome("failed", name, str(error))
+            return StepOutcome("failed", name, await error.describe())
         finally:
             if supervisor is not None and supervisor is not previous:
                 supervisor.start()
@@ -186,6 +189,8 @@ class ComponentManager:
     def _add_supervisor(self, name: str, release: StagedRelease) -> Supervisor:
         if release.components[name].switch == "systemd":
             self.supervisors[name] = SystemdSupervisor(self._config, name, release)
+        elif release.components[name].switch == "command":
+            self.supervisors[name] = ExternalSupervisor(self._config, name, release)
         else:
             store = self._holder.get_store(name)
             self.supervisors[name] = ProcessSupervisor(self._config, name, release, store)
@@ -263,6 +268,11 @@ class ComponentManager:
         channel.on_message = functools.partial(_receive, self._holder, supervisor, process)
         if (component := process.record.component).switch == "handoff":
             self._holder.attach(component.name, hello.incarnation, channel)
+
+
+def _keeps_supervisor(old: StagedRelease, new: StagedRelease, name: str) -> bool:
+    is_external = {item.components[name].switch == "command" for item in (old, new)}
+    return len(is_external) == 1 and get_unit(old, name) == get_unit(new, name)
 
 
 def _decode_message(payload: bytes) -> supervision.ServiceMessage | None:

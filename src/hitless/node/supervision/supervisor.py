@@ -6,7 +6,10 @@ import logging
 import time
 from typing import Protocol
 
+import msgspec
+
 from hitless.node.commands import run_command
+from hitless.node.logs import ProcessOutput, append_excerpt, read_process_excerpt
 from hitless.node.releases import StagedRelease
 from hitless.node.supervision.descriptors import DescriptorStore
 from hitless.node.supervision.handoff import hand_off
@@ -14,6 +17,7 @@ from hitless.node.supervision.priority import MAX_LOW_PRIORITY_S, set_priority
 from hitless.node.supervision.process import ServiceError, ServiceProcess
 from hitless.node.supervision.retirements import PendingRetirements
 from hitless.protocol.configuration import NodeConfig
+from hitless.protocol.diagnostics import DIAGNOSTICS_QUERY, Diagnostics
 from hitless.protocol.manifest import Component, Manifest
 from hitless.protocol.node_api import ProcessStatus
 from hitless.rpc.backoff import Backoff
@@ -126,6 +130,7 @@ class ProcessSupervisor:
         self._config = config
         self._name = name
         self._successor: ServiceProcess | None = None
+        self._last_crash: tuple[str, ProcessOutput] | None = None
         self._retirements = PendingRetirements(config, name)
         self._cleanup: asyncio.Task[None] | None = None
         self._lock = asyncio.Lock()
@@ -139,6 +144,7 @@ class ProcessSupervisor:
         def handle_exit() -> None:
             if process.phase != "stopping":
                 _log.warning("%s %s", process.describe(), process.describe_exit())
+                self._last_crash = f"it {process.describe_exit()}", process.locate_output()
             self.restart_count += process.phase == "serving"
             self.processes.remove(process)
             if process.is_supervised:
@@ -174,6 +180,10 @@ class ProcessSupervisor:
 
     async def query(self, name: str, argument: bytes) -> bytes:
         if (serving := self.get_serving()) is None:
+            if name == DIAGNOSTICS_QUERY and self._last_crash:
+                message, output = self._last_crash
+                cause = append_excerpt(message, await read_process_excerpt(output))
+                return msgspec.msgpack.encode(Diagnostics(exit_cause=cause))
             raise ServiceError(f"no process of {self._name} is serving")
         return await serving.call("query", QUERY_TIMEOUT_S, name, argument)
 
@@ -261,11 +271,14 @@ class ProcessSupervisor:
             duration_ms = await self._hand_off(predecessor, successor, release)
         self.release = release
         if predecessor is not None:
-            self._cleanup = self._tasks.spawn(self._clean_up(predecessor, method == "restart"))
+            self._cleanup = self._tasks.spawn(self._clean_up(predecessor, method))
         return duration_ms
 
-    async def _clean_up(self, predecessor: ServiceProcess, is_deregistered: bool) -> None:
+    async def _clean_up(self, predecessor: ServiceProcess, method: str) -> None:
         """Runs beside the checks that follow a switch. A status waits for it."""
+        is_deregistered = method == "restart"
+        if method == "handoff":  # It is killed, and the kernel needs 5 to 20 ms to release it.
+            is_deregistered = await self._retire_peer(predecessor.record.incarnation)
         await predecessor.exited.wait()
         if is_deregistered:
             self._retirements.discard(predecessor.record.incarnation)
@@ -289,9 +302,11 @@ class ProcessSupervisor:
             await self._start(result.owner, self.release)
         result.owner.phase = "serving"
         if result.owner is predecessor:
-            raise ServiceError(
+            error = ServiceError(
                 f"handoff aborted after {result.duration_ms:.0f} ms; {result.detail}"
             )
+            error.output = successor.locate_output()
+            raise error
         return result.duration_ms
 
     async def _launch(self, release: StagedRelease, *, is_prestart: bool = False) -> ServiceProcess:
@@ -316,8 +331,8 @@ class ProcessSupervisor:
         try:
             await process.wait_until_connected(timeout_s)
             await process.call("prepare", timeout_s)
-        except ServiceError:
-            await process.kill()
+        except ServiceError as error:
+            await process.kill_after_failure(error)
             self._retirements.discard(process.record.incarnation)
             raise
         timer.cancel()
@@ -332,8 +347,8 @@ class ProcessSupervisor:
             try:
                 timeout_s = process.record.component.start_timeout_s
                 await process.call("register_sole" if sole else "register", timeout_s)
-            except ServiceError:
-                await process.kill()
+            except ServiceError as error:
+                await process.kill_after_failure(error)
                 raise
         await self._start(process, release)
 
@@ -347,10 +362,11 @@ class ProcessSupervisor:
                 await process.call("start", component.start_timeout_s)
             else:
                 await wait_until_ready(release, component, process.exited)
-        except ServiceError:
-            await process.kill()
+        except ServiceError as error:
+            await process.kill_after_failure(error)
             raise
         process.mark_serving()
+        self._last_crash = None
         _log.info("%s is serving", process.describe())
 
     async def _restore(self) -> None:
@@ -359,11 +375,17 @@ class ProcessSupervisor:
 
     async def _retire_exited(self) -> None:
         for incarnation in list(self._retirements.incarnations):
-            if (serving := self.get_serving()) is None or not serving.is_supervised:
-                return
-            with contextlib.suppress(ServiceError):  # _keep_serving tries again.
-                await serving.call("retire_peer", PING_TIMEOUT_S, incarnation)
+            if await self._retire_peer(incarnation):  # Otherwise _keep_serving tries again.
                 self._retirements.discard(incarnation)
+
+    async def _retire_peer(self, incarnation: str) -> bool:
+        if (serving := self.get_serving()) is None or not serving.is_supervised:
+            return False
+        try:
+            await serving.call("retire_peer", PING_TIMEOUT_S, incarnation)
+        except ServiceError:
+            return False
+        return True
 
     async def _keep_serving(self) -> None:
         await self._stop_surplus_processes()

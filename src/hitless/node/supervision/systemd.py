@@ -7,6 +7,7 @@ environment for the selected release. systemd, not the node agent, restarts it a
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal
@@ -15,6 +16,7 @@ import msgspec
 
 from hitless.linux.files import write_file
 from hitless.node.commands import run_command
+from hitless.node.logs import append_excerpt, read_unit_excerpt
 from hitless.node.releases import ReleaseStore, StagedRelease
 from hitless.node.supervision.process import Phase, ServiceError
 from hitless.node.supervision.supervisor import run_pre_stop_command, wait_until_ready
@@ -142,12 +144,15 @@ class SystemdSupervisor:
     async def switch(self, release: StagedRelease) -> None:
         async with self._lock:
             await self._prepare_stop(release)
+            start_unix_s = time.time()
             try:
                 await self._run_release(release, "restart")
-            except ServiceError:
+            except ServiceError as error:
+                # Before the restore, whose lines would follow in the same unit.
+                excerpt = await read_unit_excerpt(get_unit(release, self._name), start_unix_s)
                 with contextlib.suppress(ServiceError):
                     await self._run_release(self.release, "restart")
-                raise
+                raise ServiceError(append_excerpt(str(error), excerpt)) from None
             self.release = release
 
     async def remove(self, target: StagedRelease) -> None:

@@ -6,7 +6,7 @@ The type parameter is the type of its result.
 """
 
 import dataclasses
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from typing import ClassVar, Generic, Literal, TypeVar
 
 from hitless.orchestrator.control.fleet import FleetReport
@@ -15,6 +15,7 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.plan import NodePlan, PlanStep
 from hitless.orchestrator.model.signals import SignalGate
+from hitless.placement.model import Host
 from hitless.protocol.manifest import Role
 
 T = TypeVar("T")
@@ -45,6 +46,9 @@ class Health:
     suspect_nodes: frozenset[str] = frozenset()
     checked_pause: records.Paused | None = None  # The transient pause that this check may end.
     node_agent_blockers: tuple[Blocker, ...] = ()  # Of the nodes that `checked_pause` names.
+    # With an unreachable member, even if that is no blocker, and those that restart on purpose.
+    unreachable_nodes: frozenset[str] = frozenset()
+    restarting_nodes: frozenset[str] = frozenset()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -93,6 +97,22 @@ class ObserveNodes(Action[FleetReport]):
     nodes: tuple[str, ...] = dataclasses.field(compare=False)
 
 
+@dataclasses.dataclass(frozen=True)
+class FindReturnedHosts(Action[tuple[str, ...]]):
+    """Return those that answer, of the lost hosts and the hosts that have released their slot."""
+
+    @property
+    def is_speculative(self) -> bool:
+        return True  # The health check reports an outage.
+
+
+@dataclasses.dataclass(frozen=True)
+class ListHosts(Action[Mapping[str, Host]]):
+    is_lasting = True
+
+
+LIST_HOSTS = ListHosts("hosts")
+FIND_RETURNED_HOSTS = FindReturnedHosts("deferred hosts")
 SURVEY_FLEET = SurveyNodes("preflight")
 LIST_MEMBERS = ListMembers("survey")
 
@@ -175,6 +195,17 @@ class RecordBaseline(_Preparation[Baseline]):
 
 
 @dataclasses.dataclass(frozen=True)
+class IssueNotices(Action[Done]):
+    """Announce each window that is within the lead time, for each host that remains."""
+
+    is_selected: Callable[[str], bool] = dataclasses.field(compare=False)
+
+    @property
+    def is_speculative(self) -> bool:
+        return True  # The health check reports an outage, and a host without a notice waits.
+
+
+@dataclasses.dataclass(frozen=True)
 class FollowMigrations(Action[Done]):
     """Run the drain planner until the run ends."""
 
@@ -187,10 +218,6 @@ class DrainChoice:
     duration_s: float = 0
     blockers: tuple[Blocker, ...] = ()  # No safe move is left.
 
-    @property
-    def is_empty(self) -> bool:
-        return not (self.host or self.blockers)
-
 
 @dataclasses.dataclass(frozen=True)
 class SelectDrain(Action[DrainChoice]):
@@ -198,7 +225,9 @@ class SelectDrain(Action[DrainChoice]):
 
     is_optional: bool  # Other hosts can be switched instead.
     candidates: Mapping[str, DrainScope] = dataclasses.field(compare=False)
-    full_racks: Collection[str] = dataclasses.field(compare=False)
+    full_racks: Container[str] = dataclasses.field(compare=False)
+    # A disruption budget excludes these until a maintenance ends.
+    blocked_hosts: frozenset[str] = dataclasses.field(default=frozenset(), compare=False)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -208,6 +237,16 @@ class MaintainNode(Action[records.MaintenanceResult]):
     is_lasting = True
     # With which it has just been admitted. None adopts the maintenance of an earlier action.
     node: NodePlan | None = dataclasses.field(default=None, compare=False)
+
+
+@dataclasses.dataclass(frozen=True)
+class ProbeRestoredHost(Action[Done]):
+    """The control of a failed gate: repeat its check of the guests on the previous release."""
+
+    is_lasting = True
+    failure_count: int
+    duration_s: float
+    is_decisive: bool  # Without a loss, it reports the gate's failure.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -232,10 +271,26 @@ class CheckWave(Action[NodeCheck]):
 
 
 @dataclasses.dataclass(frozen=True)
+class RecheckHosts(Action[NodeCheck]):
+    """Repeat the gates of some completed hosts, while others change."""
+
+    doubling_count: int  # Of the completed hosts, since the canaries.
+
+
+@dataclasses.dataclass(frozen=True)
 class CheckChangedNodes(Action[NodeCheck]):
     """Check the nodes that the soak of the step `subject` concerns."""
 
     started_at: float
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckMigration(Action[bool]):
+    """Migrate a probe guest to the canary `subject` and back. False if that has to be repeated."""
+
+    is_lasting = True
+    attempt_index: int
+    peers: Collection[str] = dataclasses.field(compare=False)  # Unchanged hosts.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -255,7 +310,7 @@ class CommitSoakStart(CommitStart):
 class Evidence:
     observed_s: float  # By this leader, without interruption.
     missing_durations_s: Mapping[tuple[str, str], float]  # By node and required metric.
-    is_undecided: bool = False
+    undecided_durations_s: Mapping[tuple[str, str], float]
     probed_roles: frozenset[str] = frozenset()  # Their evidence needs no guest of a tenant.
     # By node and metric: for how long noise may have hidden a gross defect.
     inconclusive_durations_s: Mapping[tuple[str, str], float] = dataclasses.field(

@@ -2,15 +2,20 @@
 
 import dataclasses
 import math
+from collections.abc import Mapping
 from typing import Any, Literal, TypeVar
 
-from hitless.orchestrator.control.actions import Action, JobRequest
+from hitless.orchestrator.control.actions import Action, CollectEvidence, JobRequest
 from hitless.orchestrator.control.observations import Instant, Outcome, RunObservations
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.model.waits import Wait
 
 T = TypeVar("T")
+# Between windows nothing starts. A lost host is still reported within 30 s.
+_MIN_CLOSED_INTERVAL_S = 15.0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -26,6 +31,7 @@ class Decision:
     refusal: tuple[JobRequest, str] | None = None
     blockers: tuple[Blocker, ...] = ()  # They hold now, and the pause lasts as long as they do.
     wake_s: float = math.inf  # The monotonic time at which unchanged inputs decide otherwise.
+    waits: Mapping[NodePlan, Wait] = dataclasses.field(default_factory=dict)  # Found at admission.
 
 
 class DecisionBuilder:
@@ -44,7 +50,11 @@ class DecisionBuilder:
         self.started: dict[Action[Any], None] = {}
         self.discarded: list[Action[Any]] = []
         self.blockers: list[Blocker] = []
+        self.waits: dict[NodePlan, Wait] = {}
         self.wake_s = math.inf
+        self._is_between_windows = self.operation.awaits_window and not any(
+            item.has_slot for item in state.maintenances.values()
+        )
 
     def propose(self, record: records.Record, action: Action[Any] | None = None) -> None:
         """Only the first record counts, since the later ones were derived from the state before."""
@@ -76,6 +86,8 @@ class DecisionBuilder:
 
     def repeat(self, action: Action[Any], interval_s: float) -> None:
         """Start `action`, and start it again `interval_s` after each outcome."""
+        if interval_s and self._is_between_windows and not isinstance(action, CollectEvidence):
+            interval_s = max(interval_s, _MIN_CLOSED_INTERVAL_S)
         if action not in self.observed.running:
             outcome = self.get_outcome(action)
             if outcome is None or self.is_due(outcome.finished_s + interval_s):
@@ -93,5 +105,6 @@ class DecisionBuilder:
             discarded=tuple(self.discarded),
             started=tuple(self.started),
             blockers=tuple(self.blockers),
-            wake_s=self.wake_s,
+            wake_s=self.now.monotonic_s if self.waits else self.wake_s,
+            waits=self.waits,
         )

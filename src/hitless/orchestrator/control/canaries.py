@@ -1,9 +1,13 @@
 """Decides which nodes may become canaries: one of each hardware class of a part."""
 
-from hitless.orchestrator.control.actions import FindCordonedHosts
+from collections.abc import Container
+
+from hitless.orchestrator.control.actions import CheckMigration, FindCordonedHosts
 from hitless.orchestrator.control.builder import DecisionBuilder
-from hitless.orchestrator.control.fleet import Backlog
+from hitless.orchestrator.control.fleet import Backlog, FleetCache
 from hitless.orchestrator.model.state import Operation
+
+_RETRY_INTERVAL_S = 1.0
 
 
 def uses_canaries(operation: Operation, part: str) -> bool:
@@ -17,6 +21,16 @@ def needs_canary_soak(operation: Operation, part: str) -> bool:
     )
 
 
+def has_waiting_canary(operation: Operation, backlog: Backlog) -> bool:
+    """Whether no other node may start, since a reverted or chosen canary has a Wait."""
+    waiting = backlog.waiting.nodes
+    if any(node in waiting for node in operation.soaks.canaries.get(backlog.part, ())):
+        return True
+    names = operation.policy.canary_hosts if operation.wave_index == 0 else ()
+    chosen = [name for name in names if backlog.get_node(name)]
+    return bool(chosen) and all(name in waiting for name in chosen)
+
+
 def list_changing_canaries(builder: DecisionBuilder, part: str) -> list[str]:
     operation = builder.operation
     return [
@@ -24,9 +38,56 @@ def list_changing_canaries(builder: DecisionBuilder, part: str) -> list[str]:
         for node, item in builder.state.maintenances.items()
         if item.start.role == part
         and uses_canaries(operation, part)
-        and not (item.is_suspended or node in builder.state.deferred_hosts)
+        and not (item.is_suspended or item.is_early or node in builder.state.deferred_hosts)
         and not operation.soaks.has_soaked(part, node)
     ]
+
+
+def list_covered_classes(builder: DecisionBuilder, part: str) -> set[str]:
+    """Return the hardware classes that have soaked, or have a canary."""
+    soaks = builder.operation.soaks
+    canaries = (*soaks.canaries.get(part, ()), *list_changing_canaries(builder, part))
+    return {*soaks.soaked_classes.get(part, ()), *map(soaks.get_class, canaries)}
+
+
+def require_migration_checks(builder: DecisionBuilder, backlog: Backlog) -> bool:
+    """Return whether a probe guest has migrated to and from each canary, or no drain follows."""
+    soaks = builder.operation.soaks
+    if not (backlog.drain_nodes and uses_canaries(builder.operation, backlog.part)):
+        return True
+    for host in sorted(soaks.canaries.get(backlog.part, ())):
+        check = CheckMigration(host, soaks.attempt_index, backlog.drain_nodes)
+        if host in backlog.reverted or (has_passed := builder.require(check)):
+            continue
+        if has_passed is False and builder.may_start:
+            builder.repeat(check, _RETRY_INTERVAL_S)
+        return False
+    return True
+
+
+def awaits_migration_check(fleet: FleetCache, checked: Container[tuple[str, int]]) -> bool:
+    """Whether a canary could receive a tenant's guest before its check. No migration starts then.
+
+    `checked` has each canary that has passed, with the `attempt_index` of that time.
+    """
+    state, operation, soaks = fleet.state, fleet.operation, fleet.operation.soaks
+    is_restoring = any(item.harm or item.failure for item in state.maintenances.values())
+    if soaks.has_harm or is_restoring:  # A restore may have to drain, and no check starts before.
+        return False
+    for part, backlog in fleet.backlogs.items():
+        if not (backlog.drain_nodes and uses_canaries(operation, part)):
+            continue
+        hosts = soaks.canaries.get(part, set()) - backlog.reverted
+        hosts |= {  # Their uncordon precedes the end of their maintenance.
+            node
+            for node, item in state.maintenances.items()
+            if item.start.role == part
+            and not (item.is_suspended or soaks.has_soaked(part, node))
+            and any(action in ("switch", "verify") for action, _ in item.succeeded)
+        }
+        if any((h, soaks.attempt_index) not in checked for h in hosts - state.deferred_hosts):
+            return True
+    return False
 
 
 def list_canary_candidates(builder: DecisionBuilder, backlog: Backlog) -> list[str] | None:
@@ -34,7 +95,7 @@ def list_canary_candidates(builder: DecisionBuilder, backlog: Backlog) -> list[s
 
     Return None until the hosts' cordons are known.
     """
-    operation, part, soaks = builder.operation, backlog.part, builder.operation.soaks
+    operation, part = builder.operation, backlog.part
     chosen = [
         name
         for name in (operation.policy.canary_hosts if operation.wave_index == 0 else ())
@@ -42,8 +103,7 @@ def list_canary_candidates(builder: DecisionBuilder, backlog: Backlog) -> list[s
     ]
     if chosen or not uses_canaries(operation, part):
         return chosen
-    canaries = (*soaks.canaries.get(part, ()), *list_changing_canaries(builder, part))
-    covered = {*soaks.soaked_classes.get(part, ()), *map(soaks.get_class, canaries)}
+    covered = list_covered_classes(builder, part)
     classes = [nodes for key, nodes in backlog.classes.items() if key not in covered]
     cordoned: frozenset[str] | None = frozenset()
     if classes and backlog.role.runs_guests:

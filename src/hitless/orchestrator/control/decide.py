@@ -2,13 +2,19 @@
 
 import dataclasses
 
-from hitless.orchestrator.control import jobs, pauses, soaks
-from hitless.orchestrator.control.admission import adopt_maintenances, prestart_successors
+from hitless.orchestrator.control import jobs, pauses, soaks, waits
+from hitless.orchestrator.control.budgets import enforce_budgets, require_placement
 from hitless.orchestrator.control.builder import Decision, DecisionBuilder
+from hitless.orchestrator.control.deferrals import manage_deferred_hosts
 from hitless.orchestrator.control.limits import is_halted
+from hitless.orchestrator.control.maintenances import adopt_maintenances
 from hitless.orchestrator.control.observations import Instant, Observations
+from hitless.orchestrator.control.preparation import prestart_successors
+from hitless.orchestrator.control.retries import run_controls
 from hitless.orchestrator.control.steps import advance_steps
 from hitless.orchestrator.control.surveys import observe_fleet
+from hitless.orchestrator.control.tenants import protect_tenants
+from hitless.orchestrator.control.windows import follow_schedule
 from hitless.orchestrator.model.state import JournalState
 
 
@@ -45,14 +51,23 @@ def _decide_operation(state: JournalState, observed: Observations, now: Instant)
     builder = DecisionBuilder(
         state, current, now, may_start=pauses.is_healthy(current) and not is_stopped
     )
+    follow_schedule(builder)
     pauses.monitor_health(builder)
     observe_fleet(builder)
+    is_listed = require_placement(builder)
+    builder.may_start &= is_listed
+    enforce_budgets(builder)
+    protect_tenants(builder, is_listed=is_listed)
+    manage_deferred_hosts(builder)
     soaks.monitor_evidence(builder)
-    if soaks.revert_regression(builder):
+    is_suspected = run_controls(builder)
+    if soaks.revert_regression(builder) or is_suspected:
         builder.may_start = False
     adopt_maintenances(builder)
-    advance_steps(builder)
+    if is_listed and not operation.awaits_window:
+        advance_steps(builder)
     prestart_successors(builder)
+    waits.schedule_review(builder)
     # A change of the pause overrides everything else, so no action starts beside a new blocker.
     if record := pauses.decide_pause(builder, observed.jobs):
         return Decision(record, blockers=tuple(builder.blockers))

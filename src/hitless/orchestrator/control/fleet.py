@@ -12,10 +12,12 @@ from typing import TypeVar
 
 import msgspec
 
+from hitless.orchestrator.control.wait_table import WaitTable
 from hitless.orchestrator.driver import Blocker, Member, Node
 from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES, DrainScope
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.orchestrator.model.waits import Wait
 from hitless.orchestrator.planning.planner import order_nodes
 from hitless.orchestrator.planning.survey import Survey
 from hitless.protocol.manifest import Role
@@ -58,13 +60,25 @@ class Backlog:
     baselined: set[str] = dataclasses.field(default_factory=set)
     running_prestart_count: int = 0
     reverted: set[str] = dataclasses.field(default_factory=set)  # They have lost their change.
+    # The nodes that may not start now. They are in none of the collections above.
+    waiting: WaitTable = dataclasses.field(default_factory=WaitTable)
+    unreviewed: dict[str, None] = dataclasses.field(default_factory=dict)  # See `review_waits`.
 
     @property
-    def waiting_count(self) -> int:
+    def ready_count(self) -> int:
         return len(self.queue) + len(self.drain_nodes)
 
+    @property
+    def remaining_count(self) -> int:
+        return self.ready_count + len(self.waiting)
+
     def get_node(self, name: str) -> NodePlan | None:
-        return self.queue.get(name) or self.drain_nodes.get(name)
+        return self.queue.get(name) or self.drain_nodes.get(name) or self.waiting.nodes.get(name)
+
+    def pop_unreviewed_nodes(self, unix_s: float) -> list[NodePlan]:
+        names = [*self.unreviewed, *self.waiting.pop_due_nodes(unix_s)]
+        self.unreviewed.clear()
+        return list(filter(None, map(self.get_node, names)))
 
     def add_node(self, node: NodePlan, *, is_first: bool) -> None:
         nodes = self.classes.setdefault(node.hardware_class, collections.OrderedDict())
@@ -77,9 +91,10 @@ class Backlog:
             self.queue[node.name] = node
             self.queue.move_to_end(node.name, last=not is_first)
             self.rack_counts[node.rack] += 1
-        self.total_count = max(self.total_count, self.waiting_count)
+        self.total_count = max(self.total_count, self.remaining_count)
 
     def remove_node(self, name: str) -> None:
+        self.waiting.remove_node(name)
         if (node := self.get_node(name)) is None:
             return
         del self.classes[node.hardware_class][name]
@@ -112,6 +127,7 @@ class FleetCache:
     # The revision before which an observation must not have started, or it is outdated.
     min_revisions: dict[str, int] = dataclasses.field(default_factory=dict)
     revision: int = 0
+    node_revision: int = 0  # Increases when `nodes` changes.
     attempted_nodes: set[str] = dataclasses.field(default_factory=set)  # They go first.
     drained_hosts: set[str] = dataclasses.field(default_factory=set)  # A switch was not enough.
     backlogs: dict[str, Backlog] = dataclasses.field(default_factory=dict)  # By part.
@@ -129,9 +145,18 @@ class FleetCache:
         releases = {plan.source_release, *plan.replaced_releases}
         return bool(status and node in self.remaining and releases & {*status.selected.values()})
 
+    def is_unchanged_host(self, node: str) -> bool:
+        """Whether the host awaits its change, and the operation has changed no part of it."""
+        return (
+            any(item.runs_guests for item in self.remaining.get(node, {}).values())
+            and node not in self.attempted_nodes
+            and node not in self.operation.completed_hosts
+            and node not in self.operation.soaks.changes
+        )
+
     def has_returning_node(self, part: str) -> bool:
         """Whether a node has left maintenance, and may rejoin the backlog once it is observed."""
-        nodes = self.attempted_nodes.intersection(self.stale)
+        nodes = self.attempted_nodes.intersection(self.stale) - self.operation.retries.keys()
         return any(part in self.remaining.get(node, ()) for node in nodes)
 
     def invalidate_node(self, node: str) -> None:
@@ -149,6 +174,7 @@ class FleetCache:
 
     def remove_node(self, node: str) -> None:
         self.withdraw_node(node)
+        self.node_revision += 1
         for values in (self.nodes, self.members, self.statuses, self.remaining, self.mismatches):
             values.pop(node, None)
 
@@ -158,12 +184,39 @@ class FleetCache:
             values.pop(node, None)
         self.drained_hosts.discard(node)
 
+    def review_nodes(self, names: Iterable[str]) -> None:
+        """Have the rules of `control.waits` evaluated again for `names`."""
+        unreviewed = dict.fromkeys(names)
+        for backlog in self.backlogs.values():
+            backlog.unreviewed |= unreviewed
+
+    def end_waits(self, key: str) -> None:
+        """Have the rules evaluated again for the nodes whose Wait has `key`."""
+        for backlog in self.backlogs.values():
+            backlog.unreviewed |= dict.fromkeys(backlog.waiting.list_nodes(key))
+
+    def set_waits(self, waits: Mapping[NodePlan, Wait | None]) -> list[NodePlan]:
+        """Return the nodes whose wait has ended."""
+        released = []
+        for node, wait in waits.items():
+            backlog = self.backlogs[node.role]
+            if wait and backlog.get_node(node.name):
+                backlog.remove_node(node.name)
+                backlog.waiting.add_node(node, wait)
+            elif node.name in backlog.waiting.nodes:
+                backlog.remove_node(node.name)
+                released.append(node)
+        self._add_nodes(released)
+        return released
+
     def open_backlog(self, part: str) -> list[NodePlan]:
         """Return the nodes that this adds."""
         backlog = self.backlogs[part]
         if backlog.is_open:
             return []
         backlog.is_open = True
+        # An attempt in an earlier part of the role gives no precedence in this one.
+        self.attempted_nodes -= {n.name for n in self.nodes.values() if n.role == backlog.role.name}
         backlog.total_count = sum(n.role == backlog.role.name for n in self.operation.plan.nodes)
         return self._update_backlogs(self.remaining)
 
@@ -178,9 +231,13 @@ class FleetCache:
             if is_current and self._apply_observation(node, report, revision):
                 names.append(name)
             elif name not in self.nodes and name not in self.state.removed_nodes:
-                self.nodes[name] = node
+                self._set_node(node)
                 self.invalidate_node(name)
         return self._update_backlogs(names)
+
+    def _set_node(self, node: Node) -> None:
+        self.node_revision += self.nodes.get(node.name) != node
+        self.nodes[node.name] = node
 
     def _apply_observation(self, node: Node, report: FleetReport, revision: int) -> bool:
         """Return whether its node agent was asked."""
@@ -191,7 +248,7 @@ class FleetCache:
             members != self.members.get(name, [])
             and set(remaining or ()) != set(self.remaining.get(name, ()))
         )
-        self.nodes[name] = node
+        self._set_node(node)
         if is_asked:
             self.min_revisions[name] = revision
             self.stale.pop(name, None)
@@ -226,12 +283,16 @@ class FleetCache:
                     added.append(
                         msgspec.structs.replace(node, hardware_class=soaks.get_class(name))
                     )
-        for node in order_nodes(added, self.operation.policy.canary_hosts):
+        self._add_nodes(added)
+        self.review_nodes(node.name for node in added)
+        return added
+
+    def _add_nodes(self, nodes: Iterable[NodePlan]) -> None:
+        for node in order_nodes(nodes, self.operation.policy.canary_hosts):
             backlog = self.backlogs[node.role]
             backlog.add_node(node, is_first=node.name in self.attempted_nodes)
-            if (change := soaks.changes.get(node.name)) and change.role == node.role:
+            if (change := self.operation.soaks.changes.get(node.name)) and change.role == node.role:
                 backlog.reverted.add(node.name)
-        return added
 
 
 def _set_value(values: dict[str, T], node: str, value: T | None) -> None:

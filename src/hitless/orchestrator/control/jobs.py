@@ -73,9 +73,8 @@ def _find_refusal(
     runs_guests = isinstance(proposal, DrainTarget) or proposal.runs_guests
     occupancy = get_occupancy(state, proposal.role, runs_guests=runs_guests, excluded_node=node)
     if occupancy.is_full or proposal.rack in occupancy.full_racks:
-        occupants = [
-            m.node for m in occupancy.occupants if occupancy.is_full or m.rack == proposal.rack
-        ]
+        neighbors = [m.node for m in occupancy.occupants if m.rack == proposal.rack]
+        occupants = (not occupancy.is_full and neighbors) or [m.node for m in occupancy.occupants]
         return (
             f"{node} has to wait for the maintenance of {', '.join(occupants)}, which uses"
             " up the limit; let it finish, remove the node, or raise it with `hitless set`"

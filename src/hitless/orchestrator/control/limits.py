@@ -1,25 +1,31 @@
 """The limits on maintenance. Operations, manual commands and returning nodes share them."""
 
-import collections
 import dataclasses
+from collections.abc import Container
 
 from hitless.orchestrator.control.actions import DrainHost, RebalanceHosts
 from hitless.orchestrator.control.observations import JobObservations
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model.blockers import LastingBlocker
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import NodePlan, Plan
 from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.racks import find_full_racks
 from hitless.orchestrator.model.records import MaintenanceStarted
 from hitless.orchestrator.model.state import JournalState, Operation
 from hitless.protocol.manifest import Role
+
+_COMPARED_WINDOW_COUNT = 32
+_OPENING_S = 30.0  # From a window's start until the first admission, at the most.
+_WINDOW_START_RATIO = 0.9  # A window is at its start while this share of the longest remains.
 
 
 @dataclasses.dataclass(frozen=True)
 class Occupancy:
     occupants: list[MaintenanceStarted]  # The maintenances that count against the limit.
-    active_count: int  # Of `occupants`, without the deferred and the suspended ones.
+    active_count: int  # Of `occupants`, without the deferred, suspended and early ones.
     is_full: bool
-    full_racks: frozenset[str]
+    full_racks: Container[str]
 
 
 def get_occupancy(
@@ -30,20 +36,21 @@ def get_occupancy(
         item.start
         for node, item in state.maintenances.items()
         if node != excluded_node
+        and item.has_slot
         and (item.start.runs_guests if runs_guests else get_role_name(item.start.role) == role)
     ]
     active_count = sum(
-        start.node not in state.deferred_hosts and not state.maintenances[start.node].is_suspended
-        for start in occupants
+        not (item.start.node in state.deferred_hosts or item.is_suspended or item.is_early)
+        for item in (state.maintenances[start.node] for start in occupants)
     )
     if not runs_guests:
         return Occupancy(occupants, active_count, bool(occupants), frozenset())
     operation = state.get_unfinished_operation()
     policy = operation.policy if operation else Policy()
-    full_racks: frozenset[str] = frozenset()
-    if rack_limit := policy.max_hosts_in_maintenance_per_rack:
-        counts = collections.Counter(start.rack for start in occupants)
-        full_racks = frozenset(rack for rack, count in counts.items() if count >= rack_limit)
+    is_single_rack = operation and role in operation.plan.single_rack_roles
+    full_racks = find_full_racks(
+        occupants, policy.max_hosts_in_maintenance_per_rack, role if is_single_rack else None
+    )
     is_full = len(occupants) >= policy.max_hosts_in_maintenance
     return Occupancy(occupants, active_count, is_full, full_racks)
 
@@ -65,14 +72,32 @@ def find_window_blocker(
     operation: Operation, unix_s: float, subject: str, duration_s: float = 0
 ) -> Blocker | None:
     remaining_s = operation.window_end - unix_s
+    duration_s += operation.window_margin_s
     if duration_s <= remaining_s:
         return None
+    # Later in a window, the node may only be the one that was tried last.
+    longest_s = _find_longest_window_s(operation, unix_s) if remaining_s > 0 else 0
+    if 0 < _WINDOW_START_RATIO * longest_s <= remaining_s and duration_s > longest_s - _OPENING_S:
+        detail = (
+            f"needs {duration_s:.0f} s, but no coming window is longer than {longest_s:.0f} s;"
+            " run `hitless resume` with a longer --schedule or --window"
+        )
+        return LastingBlocker("precondition_failed", subject, detail)
     detail = (
         f"needs {duration_s:.0f} s, and the window ends in {remaining_s:.0f} s"
         if remaining_s > 0
         else f"the window ended {-remaining_s:.0f} s ago"
     )
     return Blocker("window_closing", subject, detail)
+
+
+def _find_longest_window_s(operation: Operation, unix_s: float) -> float:
+    """Return 0 if no scheduled window follows."""
+    longest_s, end = 0.0, operation.window_end
+    for _ in range(_COMPARED_WINDOW_COUNT):
+        if window := operation.policy.find_window(unix_s, end):
+            longest_s, end = max(longest_s, window.end - window.start), window.end
+    return longest_s
 
 
 def has_active_job(state: JournalState, jobs: JobObservations) -> bool:
@@ -84,9 +109,13 @@ def has_active_job(state: JournalState, jobs: JobObservations) -> bool:
 
 
 def is_paused_by_operator(operation: Operation) -> bool:
-    """Whether the operator has stopped the operation, which also stops the reversal of harm."""
     blockers = operation.pause.blockers if operation.pause else ()
     return any(blocker.reason == "operator_hold" for blocker in blockers)
+
+
+def forbids_restores(operation: Operation) -> bool:
+    """An operator's pause also stops the reversal of harm, until a host's rollback is requested."""
+    return is_paused_by_operator(operation) and not operation.allows_restores
 
 
 def is_halted(state: JournalState, operation: Operation, jobs: JobObservations) -> bool:
@@ -96,9 +125,7 @@ def is_halted(state: JournalState, operation: Operation, jobs: JobObservations) 
     """
     if has_active_job(state, jobs) or operation.rollback_requested_by is not None:
         return True
-    if any(maintenance.harm for maintenance in state.maintenances.values()):
-        return is_paused_by_operator(
-            operation
-        )  # The restore of a rebooted host has to drain it in the pause.
+    if any(item.harm and item.has_slot for item in state.maintenances.values()):
+        return forbids_restores(operation)  # A rebooted host has to be drained in the pause.
     blockers = operation.pause.blockers if operation.pause else ()
     return any(blocker.reason != "window_closing" for blocker in blockers)

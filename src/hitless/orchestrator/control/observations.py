@@ -5,18 +5,21 @@ no I/O. They index the fleet, so that no decision has to iterate over it.
 """
 
 import dataclasses
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.actions import Action, Health, JobRequest
+from hitless.orchestrator.control.constraints import Constraints
+from hitless.orchestrator.control.failure_budget import find_refusal, has_failure_budget
 from hitless.orchestrator.control.fleet import Backlog, FleetCache, FleetReport
+from hitless.orchestrator.control.placement import Placement
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.blockers import get_subject_node
-from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.orchestrator.model.waits import Wait
 from hitless.protocol.manifest import Manifest
 
 T = TypeVar("T")
@@ -42,6 +45,11 @@ class Failure:
     needs_operator: bool = False  # Even if the blockers' reasons are transient.
 
 
+class Suspicion(NamedTuple):
+    since_s: float  # Monotonic.
+    blocker: Blocker
+
+
 @dataclasses.dataclass
 class RunObservations:
     """Of one leader's run of the operation. A resume, a deferral or a fault changes only a part."""
@@ -53,22 +61,33 @@ class RunObservations:
     has_signals: bool = False
     needs_restart: bool = False  # A record has outdated all of this.
     fleet: FleetCache = dataclasses.field(init=False)
+    placement: Placement = dataclasses.field(default_factory=Placement)
+    constraints: Constraints = dataclasses.field(init=False)
     running: dict[Action[Any], int] = dataclasses.field(default_factory=dict)  # Fleet's revisions.
     outdated: set[Action[Any]] = dataclasses.field(default_factory=set)  # Of the running ones.
     outcomes: dict[Action[Any], Outcome[Any]] = dataclasses.field(default_factory=dict)
     failures: list[Failure] = dataclasses.field(default_factory=list)  # Since the last decision.
     health: Outcome[Health] | None = None
     unhealthy_since_s: float = 0
-    reserving_hosts: set[str] = dataclasses.field(default_factory=set)
+    # The hosts with silent members, while the failure budget covers them all. `health` omits them.
+    suspect_hosts: dict[str, Suspicion] = dataclasses.field(default_factory=dict)
+    readmitted_hosts: set[str] = dataclasses.field(default_factory=set)  # In the current pause.
+    # The latest attempt of their maintenance has ended because the node does not answer.
+    stalled_nodes: set[str] = dataclasses.field(default_factory=set)
     # The drain selections that are running, and that a maintenance has ended during.
     outdated_selections: set[Action[Any]] = dataclasses.field(default_factory=set)
     blocking_nodes: set[str] = dataclasses.field(default_factory=set)  # That the pause has named.
     # By node: the fleet's revision at its deferral or removal, until that is undone.
     _exemption_revisions: dict[str, int] = dataclasses.field(default_factory=dict)
     _health_revision: int = 0
+    _postpones_reboots: bool = False  # When the nodes were compared with the target.
 
     def __post_init__(self) -> None:
         self.fleet = FleetCache(self.state, self.operation)
+        self._postpones_reboots = self.operation.postpones_reboots
+        roles = self.manifest.roles if self.manifest else ()
+        host_roles = {role.name for role in roles if role.runs_guests}
+        self.constraints = Constraints(self.fleet, self.placement, host_roles)
 
     @property
     def backlogs(self) -> dict[str, Backlog]:
@@ -94,8 +113,19 @@ class RunObservations:
                     fleet.invalidate_node(node)
             case records.Resumed():
                 self._resume()
+            case records.PolicyChanged():
+                self.needs_restart |= self._postpones_reboots != self.operation.postpones_reboots
+                fleet.review_nodes(fleet.remaining)
+                self.placement.node_revision = None
+            case records.MigrationStarted() | records.MigrationFinished():
+                self.placement.apply_migration(record)
+            case records.NoticeIssued(node, "scheduled"):
+                fleet.review_nodes([node])
             case records.StepUndone():
                 self.discard_checks()
+            case records.HostsRolledBack(nodes):
+                fleet.review_nodes(nodes)
+                self.needs_restart |= "activate" in self.operation.soaks.harmful_steps
             case records.HarmFound():
                 self._retry_nodes(self.state.maintenances)
             case records.MaintenanceStarted(node, part):
@@ -112,7 +142,14 @@ class RunObservations:
                         self._exemption_revisions.pop(node, None)
                     self._discard_failures()
                     self.discard_checks()
+            case records.SlotReleased():
+                self._discard_returns()
+            case records.SlotAcquired(node):
+                self.stalled_nodes.discard(node)
+                self._retry_nodes([node])
             case records.HostDeferred(node, True):
+                self._discard_returns()
+                self._discard_drain_choices(only_empty=False)
                 fleet.withdraw_node(node)
                 fleet.statuses.pop(node, None)
                 self._exempt_node(node)
@@ -122,10 +159,42 @@ class RunObservations:
             case records.HostDeferred(node) | records.RebootPending(node):
                 if node in fleet.nodes and node not in self.state.deferred_hosts:
                     self._exemption_revisions.pop(node, None)
+                if isinstance(record, records.HostDeferred) and self.operation.pause:
+                    self.readmitted_hosts.add(node)
+                    self._discard_drain_choices(only_empty=False)
+                if isinstance(record, records.HostDeferred):
+                    self.constraints.record_return(node)
+                returns = self.outcomes.get(actions.FIND_RETURNED_HOSTS)
+                if returns and node not in (returns.value or ()):  # An operator has seen it since.
+                    self._discard_returns()
                 fleet.invalidate_node(node)
                 self._reconsider_node(node)
             case records.PlatformObserved(node):
                 fleet.invalidate_node(node)
+
+    def select_deferrable_hosts(self, blockers: Iterable[Blocker]) -> dict[str, Blocker]:
+        """Return the unreachable hosts among `blockers`, if the operation has a failure budget."""
+        if not has_failure_budget(self.operation):
+            return {}
+        hosts: dict[str, Blocker] = {}
+        for blocker in blockers:
+            name = get_subject_node(blocker)
+            is_new = (
+                blocker.reason == "member_unreachable" and name not in self.state.deferred_hosts
+            )
+            if is_new and self._is_host(name):
+                hosts.setdefault(name, blocker)
+        return hosts
+
+    def _is_host(self, name: str) -> bool:
+        if node := self.fleet.nodes.get(name):
+            roles = self.manifest.roles if self.manifest else ()
+            return any(role.runs_guests and role.name == node.role for role in roles)
+        return name in self.operation.planned_hosts and name not in self.state.removed_nodes
+
+    def set_waits(self, waits: Mapping[NodePlan, Wait | None]) -> None:
+        if self.fleet.set_waits(waits):
+            self._discard_drain_choices(only_empty=True)
 
     def discard_checks(self) -> None:
         """Have the steps repeat their checks. Nothing is cancelled, and no node is surveyed."""
@@ -142,9 +211,8 @@ class RunObservations:
                 self.backlogs[part].running_prestart_count += 1
             case actions.RecordBaseline(node, part):
                 self.backlogs[part].baselined.add(node)
-            case actions.MaintainNode(name, NodePlan(runs_guests=True, strategy=strategy)):
-                if strategy in DRAIN_SCOPES:
-                    self.reserving_hosts.add(name)
+            case actions.ListHosts():
+                self.placement.start_listing(self.fleet.node_revision)
             case actions.ObserveNodes(revision=int(), nodes=nodes):
                 self.fleet.stale |= dict.fromkeys(self.fleet.stale.keys() & nodes, True)
 
@@ -159,8 +227,10 @@ class RunObservations:
     ) -> None:
         revision, value = self.running.pop(action), outcome.value
         self.outcomes[action] = outcome
-        if isinstance(action, actions.MaintainNode) and action.subject in self.state.deferred_hosts:
-            blockers = ()  # It is repeated, and pauses nothing.
+        if isinstance(action, actions.MaintainNode):
+            self._record_stall(action.subject, blockers)
+            if action.subject in self.state.deferred_hosts:
+                blockers = ()  # It is repeated or waits for its host, and pauses nothing.
         if blockers and not self.record_failure(Failure(blockers), revision):
             del self.outcomes[action]  # The next attempt leaves out the nodes that it has named.
         if action in self.outdated:
@@ -170,6 +240,8 @@ class RunObservations:
         match action:
             case actions.CheckHealth():
                 self._record_health(outcome, revision)
+            case actions.ListHosts():
+                self.placement.finish_listing(value)
             case actions.PrestartSuccessors(part=part):
                 self.backlogs[part].running_prestart_count -= 1
             case actions.StageRole(role=role) if value and self.manifest:
@@ -179,19 +251,33 @@ class RunObservations:
                     self.fleet.open_backlog(role.name)
             case _ if isinstance(value, FleetReport):
                 self._record_report(action, value, revision)
-            case actions.CheckWave() | actions.CheckChangedNodes() if value:
+            case actions.CheckWave() | actions.CheckChangedNodes() | actions.RecheckHosts() if (
+                value
+            ):
                 self.outcomes.pop(action, None)
                 for node in value:
                     self.fleet.invalidate_node(node)
             case actions.SelectDrain() if action in self.outdated_selections:
                 self.outdated_selections.remove(action)
-                if value and value.is_empty:
+                if value and self._is_vain(value):
                     self.outcomes.pop(action, None)
-            case actions.MaintainNode(name, node):
-                self.reserving_hosts.discard(name)
+            case actions.MaintainNode(_, node):
                 if value:
                     del self.outcomes[action]
                     self._end_maintenance(node, value)
+
+    def _record_stall(self, node: str, blockers: tuple[Blocker, ...]) -> None:
+        is_lost = node in self.state.lost_hosts  # Its hooks fail with another reason.
+        is_stalled = any(
+            is_lost or (item.reason, get_subject_node(item)) == ("member_unreachable", node)
+            for item in blockers
+        )
+        (self.stalled_nodes.add if is_stalled else self.stalled_nodes.discard)(node)
+
+    def _discard_returns(self) -> None:
+        self.outcomes.pop(actions.FIND_RETURNED_HOSTS, None)
+        if actions.FIND_RETURNED_HOSTS in self.running:
+            self.outdated.add(actions.FIND_RETURNED_HOSTS)
 
     def _resume(self) -> None:
         check = self.outcomes.get(actions.CheckPreconditions("preflight"))
@@ -199,9 +285,12 @@ class RunObservations:
             self.outcomes.pop(actions.SURVEY_FLEET, None)
         self.needs_restart |= self.manifest is None
         self.health = None
+        for backlog in self.backlogs.values():
+            self.fleet.review_nodes(backlog.waiting.nodes)
         for node in self.blocking_nodes:
             self.fleet.invalidate_node(node)
         self.blocking_nodes.clear()
+        self.readmitted_hosts.clear()
         self._retry_nodes(self.state.maintenances)
         self._discard_failures()
         self.discard_checks()
@@ -214,6 +303,7 @@ class RunObservations:
     def _exempt_node(self, node: str) -> None:
         """What has been found about the deferred or removed `node` pauses nothing."""
         self._exemption_revisions[node] = self.fleet.revision
+        self.suspect_hosts.pop(node, None)
         self._reconsider_node(node)
         self._filter_health()
         failures, self.failures = self.failures, []
@@ -253,7 +343,7 @@ class RunObservations:
             del self.outcomes[action]
             for node in action.nodes:  # An overlapping report may have outdated this one.
                 if fleet.stale.get(node):
-                    fleet.invalidate_node(node)
+                    fleet.stale[node] = False  # A later observation that is running stays valid.
         self._filter_health()
         if added:
             self._discard_drain_choices(only_empty=True)
@@ -269,13 +359,38 @@ class RunObservations:
         if previous and previous.started.monotonic_s > outcome.started.monotonic_s:
             return
         self.health, self._health_revision = outcome, revision
+        if (health := outcome.value) and health.kind == "findings":
+            self.constraints.set_health(health.unreachable_nodes, health.restarting_nodes)
         for node in outcome.value.suspect_nodes if outcome.value else ():
             if node not in self.fleet.stale and node not in self.fleet.unreachable:
                 self.fleet.invalidate_node(node)
         self._filter_health()
+        self._separate_suspects(self.health)
         old, new = previous and previous.value, self.health.value
         if not (old and old.blockers and new and new.kind == old.kind):
             self.unhealthy_since_s = outcome.finished_s
+
+    def _separate_suspects(self, outcome: Outcome[Health]) -> None:
+        """A host that the failure budget would defer stops no other work in the meantime."""
+        previous, self.suspect_hosts = self.suspect_hosts, {}
+        if not (health := outcome.value) or health.has_failed_dependency:
+            return
+        hosts = self.select_deferrable_hosts(health.blockers)
+        if not hosts or find_refusal(self.state, self.operation, hosts):
+            return
+        for host, blocker in hosts.items():
+            self.suspect_hosts[host] = previous.get(host) or Suspicion(outcome.finished_s, blocker)
+            if any(backlog.get_node(host) for backlog in self.backlogs.values()):
+                self.fleet.withdraw_node(host)  # Its turn would hold up the hosts behind it.
+                self.fleet.invalidate_node(host)
+        blockers = tuple(
+            item
+            for item in health.blockers
+            if item.reason != "member_unreachable" or get_subject_node(item) not in hosts
+        )
+        self.health = dataclasses.replace(
+            outcome, value=dataclasses.replace(health, blockers=blockers)
+        )
 
     def _filter_health(self) -> None:
         """A reverted node cannot register, so it stays unreachable until it is switched again."""
@@ -295,7 +410,8 @@ class RunObservations:
             self.fleet.complete_node(node.name)
         is_switch = node.runs_guests and node.strategy == "switch"
         has_cause = self.operation.pause or not self.fleet.is_available(node.name)
-        if result == "abandoned" and is_switch and not has_cause:
+        is_withdrawn = node.name in self.operation.withdrawals
+        if result == "abandoned" and is_switch and not (has_cause or is_withdrawn):
             self.fleet.drained_hosts.add(node.name)  # A guest without handoff has arrived.
 
     def _discard_drain_choices(self, *, only_empty: bool) -> None:
@@ -304,8 +420,12 @@ class RunObservations:
             if action in self.running and not action.is_optional:
                 self.outdated_selections.add(action)
             outcome = self.outcomes.get(action)
-            if outcome and outcome.value and (outcome.value.is_empty or not only_empty):
+            if outcome and outcome.value and (self._is_vain(outcome.value) or not only_empty):
                 del self.outcomes[action]
+
+    def _is_vain(self, choice: actions.DrainChoice) -> bool:
+        """Outdated blockers start no pause, but they keep one until the next selection."""
+        return not (choice.host or (choice.blockers and self.operation.pause))
 
     def _list_selections(self) -> Iterable[actions.SelectDrain]:
         for part, backlog in self.backlogs.items():

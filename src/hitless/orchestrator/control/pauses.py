@@ -4,12 +4,12 @@ from collections.abc import Iterable
 
 from hitless.orchestrator.control.actions import CheckHealth, Health
 from hitless.orchestrator.control.builder import DecisionBuilder
-from hitless.orchestrator.control.deferrals import list_hosts_to_defer
+from hitless.orchestrator.control.deferrals import add_refusal, decide_deferral
 from hitless.orchestrator.control.limits import has_active_job
 from hitless.orchestrator.control.observations import Failure, JobObservations, RunObservations
 from hitless.orchestrator.driver import Blocker, Member, PauseReason
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.blockers import get_subject_node
+from hitless.orchestrator.model.blockers import LastingBlocker, get_subject_node
 from hitless.orchestrator.model.policy import CLOUD_RETRY_S
 from hitless.orchestrator.model.state import JournalState, Operation
 from hitless.orchestrator.planning.planner import build_rollback_steps
@@ -27,7 +27,7 @@ _MIN_OUTAGE_RETRY_INTERVAL_S = 0.02
 _MIN_PAUSE_S = 5.0
 _ROLLBACK_RETRY_TIMEOUT_S = 20.0  # For the operator's client, which repeats a failed command.
 _REASONS_THAT_NEED_RESUME: frozenset[PauseReason] = frozenset(
-    ("step_failed", "guest_probe_failed", "window_closing", "operator_hold", "journal_restored")
+    ("step_failed", "guest_probe_failed", "operator_hold", "journal_restored")
 )
 
 
@@ -90,7 +90,11 @@ def merge_failures(operation: Operation, failures: Iterable[Failure]) -> records
         needs_resume |= failure.needs_operator
         for blocker in failure.blockers:
             needs_resume |= blocker.reason in _REASONS_THAT_NEED_RESUME
-            merged.setdefault((blocker.reason, blocker.subject), blocker)
+            if blocker.reason == "window_closing":
+                needs_resume |= operation.find_next_window(operation.window_end) is None
+            needs_resume |= isinstance(blocker, LastingBlocker)
+            key = blocker.reason, blocker.subject
+            merged.setdefault(key, Blocker(*key, blocker.detail))
     pause = records.Paused(tuple(merged.values())[:MAX_BLOCKER_COUNT], needs_resume)
     return pause if pause != current else None
 
@@ -123,15 +127,16 @@ def decide_pause(builder: DecisionBuilder, jobs: JobObservations) -> records.Rec
             names = {step.name for step in operation.plan.steps}  # It may have no schema step.
             return records.StepsReordered(tuple(step for step in steps if step.name in names))
         findings = health.blockers[:MAX_BLOCKER_COUNT]
+    pause, failures = None, list[Failure]()
     if findings or builder.blockers or observed.failures:
         failures = [*observed.failures, Failure((*findings, *builder.blockers))]
         pause = merge_failures(operation, failures)
-        if (merged := pause or operation.pause) and not merged.needs_resume:
-            policy, nodes = operation.policy, operation.plan.nodes
-            if hosts := list_hosts_to_defer(builder.state, policy, nodes, merged.blockers):
-                return records.HostDeferred(hosts[0], True)  # The next decision has the others.
-        if pause:
-            return pause
+    merged = pause or operation.pause
+    is_stopped = merged and merged.needs_resume
+    if not is_stopped and (deferral := decide_deferral(builder, failures)):
+        return deferral  # The next decision has the other hosts.
+    if pause:
+        return add_refusal(builder, pause)
     if health and operation.pause and health.checked_pause is operation.pause:
         return _decide_transient_pause(builder, operation.pause, health, jobs)
     return None
@@ -141,6 +146,9 @@ def _decide_transient_pause(
     builder: DecisionBuilder, pause: records.Paused, health: Health, jobs: JobObservations
 ) -> records.Record | None:
     operation = builder.operation
+    is_last_window = operation.find_next_window(builder.now.unix_s) is None
+    if operation.is_window_closed and is_last_window:  # The schedule has changed, or has passed.
+        return records.Paused(pause.blockers, needs_resume=True)
     blockers = (
         *health.blockers[:MAX_BLOCKER_COUNT],
         *builder.blockers,
@@ -149,14 +157,14 @@ def _decide_transient_pause(
     if current := _index_blockers(blockers[:MAX_BLOCKER_COUNT]):
         if current.keys() == _index_blockers(pause.blockers).keys():
             return None
-        return records.Paused(tuple(current.values()), needs_resume=False)
+        return add_refusal(builder, records.Paused(tuple(current.values()), needs_resume=False))
     if has_active_job(builder.state, jobs):
         return None
     if operation.automatic_resume_count >= MAX_AUTOMATIC_RESUME_COUNT:
         return records.Paused(pause.blockers, needs_resume=True)
     if builder.now.unix_s > operation.window_end and not operation.awaits_finalize:
         closed = Blocker("window_closing", "window", "the window ended during the pause")
-        return records.Paused((closed,), needs_resume=True)
+        return records.Paused((closed,), needs_resume=is_last_window)
     return records.Resumed(operation.window_end)
 
 

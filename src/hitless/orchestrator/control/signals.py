@@ -1,5 +1,7 @@
 """Decides when the operator's signals are evaluated."""
 
+import math
+
 from hitless.orchestrator.control.actions import CheckSignals
 from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.model.plan import PlanStep, StepKind
@@ -24,7 +26,9 @@ def require_step_signals(builder: DecisionBuilder, step: PlanStep) -> bool:
     return all(results)
 
 
-def monitor_soak_signals(builder: DecisionBuilder, subject: str, checked_s: float) -> bool:
+def monitor_soak_signals(
+    builder: DecisionBuilder, subject: str, checked_s: float = math.inf
+) -> bool:
     """Call throughout a soak. Return whether the signals have passed at or after `checked_s`."""
     if not _has_signals(builder):
         return True

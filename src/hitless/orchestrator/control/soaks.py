@@ -3,7 +3,7 @@
 Apart from the waves, a soak follows:
 
     stage           briefly, to measure the past before anything changes
-    expand          after the last such step, since the schema is shared by all nodes
+    expand          after the last such step, together with the next role's canaries
     role:PART       after one node of each hardware class, before any second one
     activate        before the hold
 """
@@ -13,8 +13,10 @@ import math
 import msgspec
 
 from hitless.orchestrator.control import actions
+from hitless.orchestrator.control.analysis.analyzer import MAX_SAMPLE_AGE_S
+from hitless.orchestrator.control.budgets import are_members_known
 from hitless.orchestrator.control.builder import DecisionBuilder
-from hitless.orchestrator.control.limits import get_occupancy, is_paused_by_operator
+from hitless.orchestrator.control.limits import Occupancy, forbids_restores, get_occupancy
 from hitless.orchestrator.control.pauses import get_health
 from hitless.orchestrator.control.signals import monitor_soak_signals
 from hitless.orchestrator.driver import Blocker
@@ -23,11 +25,13 @@ from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import PlanStep
 from hitless.orchestrator.model.policy import MAX_BASELINE_S
-from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.orchestrator.planning.schedule import overlaps_next_canaries
 
 EVIDENCE_INTERVAL_S = 1.0
 _MISSING_EVIDENCE_TIMEOUT_S = 25.0
 _INCONCLUSIVE_EVIDENCE_TIMEOUT_S = 60.0
+_UNDECIDED_EVIDENCE_TIMEOUT_S = 300.0
 # A new leader has none of the earlier samples, so it observes this much of a soak itself.
 _MIN_OBSERVATION_S = 60.0
 _RETRY_INTERVAL_S = 5.0
@@ -54,7 +58,7 @@ def monitor_evidence(builder: DecisionBuilder) -> None:
         if not builder.is_running(_STOP):
             health = get_health(builder.observed) or actions.Health()
             blockers = (item for item in health.blockers if item.reason == "member_unreachable")
-            nodes = frozenset(map(get_subject_node, blockers))
+            nodes = frozenset((*map(get_subject_node, blockers), *builder.observed.suspect_hosts))
             action = actions.CollectEvidence(_COLLECT.subject, nodes, health.kind == "outage")
             builder.repeat(action, EVIDENCE_INTERVAL_S)
     elif builder.state.may_have_probes and not builder.is_running(_COLLECT):
@@ -69,11 +73,19 @@ def is_evidence_stopping(builder: DecisionBuilder) -> bool:
 
 
 def require_step_soak(builder: DecisionBuilder, step: PlanStep) -> bool:
-    """Return whether the finished `step` needs no further soak."""
-    if is_soak_due(builder.operation, step):
-        advance_step_soak(builder, step.name)
-        return False
-    return True
+    """Return whether the steps that follow the finished `step` may start."""
+    operation = builder.operation
+    if not is_soak_due(operation, step):
+        return step.kind != "role" or not _awaits_expansion(operation, step.name)
+    advance_step_soak(builder, step.name)
+    is_soaking = step.name in operation.soaks.start_times
+    return is_soaking and overlaps_next_canaries(operation.plan, step)
+
+
+def _awaits_expansion(operation: Operation, name: str) -> bool:
+    """Whether an expansion is soaking, which the step or wave `name` has not finished before."""
+    is_earlier = name in operation.soaks.soaked_steps or name.startswith("expand:")
+    return not is_earlier and any(s.startswith("expand:") for s in operation.soaks.start_times)
 
 
 def is_soak_due(operation: Operation, step: PlanStep) -> bool:
@@ -84,6 +96,8 @@ def is_soak_due(operation: Operation, step: PlanStep) -> bool:
         return True
     if not operation.is_analyzed or step.name in operation.soaks.soaked_steps:
         return False
+    if step.kind == "expand" and step.name in operation.soaks.attempted_steps:
+        return True  # Harm has cancelled its soak, beside which the next step has started.
     # A later step has started if the operation passed this one without soaks.
     return not any(
         other.name in operation.started_steps or other.kind == step.kind
@@ -112,7 +126,8 @@ def may_end_soak(
     earlier_s = max(outcome.started.unix_s - started_at, 0)
     end_s = outcome.started.monotonic_s - earlier_s + get_soak_s(builder.operation, name)
     checked_s = math.inf
-    if builder.is_due(end_s) and _require_evidence(builder, name, started_at):
+    is_elapsed = builder.is_due(end_s) and not _awaits_expansion(builder.operation, name)
+    if is_elapsed and _require_evidence(builder, name, started_at):
         checked_s = _require_node_check(builder, check)
     elif (result := builder.get_outcome(check)) and result.value == ():  # The soak is extended.
         is_outdated = builder.now.monotonic_s - result.finished_s > _MAX_CHECK_AGE_S
@@ -124,17 +139,17 @@ def _require_node_check(
     builder: DecisionBuilder, check: actions.Action[actions.NodeCheck]
 ) -> float:
     """Return when `check` has passed, or infinity."""
-    if not builder.observed.fleet.stale:  # One of them may have reverted.
+    fleet = builder.observed.fleet
+    if all(map(fleet.is_unchanged_host, fleet.stale)):  # Any other node may have reverted.
         builder.require(check)
     outcome = builder.get_outcome(check)
     return outcome.finished_s if outcome and outcome.value == () else math.inf
 
 
-def _require_evidence(builder: DecisionBuilder, name: str, started_at: float) -> bool:
-    """Return whether the evidence lets the elapsed soak end, and is journaled."""
-    if not builder.operation.is_analyzed:
-        return True
-    if (evidence := get_evidence(builder)) is None:
+def has_clear_evidence(builder: DecisionBuilder) -> bool:
+    """Whether the evidence is recent and complete, and no test is undecided."""
+    outcome = builder.get_outcome(_COLLECT)
+    if outcome is None or (evidence := outcome.value) is None:
         return False
     for (node, metric), missing_s in evidence.missing_durations_s.items():
         if missing_s >= _MISSING_EVIDENCE_TIMEOUT_S:
@@ -143,6 +158,24 @@ def _require_evidence(builder: DecisionBuilder, name: str, started_at: float) ->
                 remedy = f"it is cordoned by {', '.join(owners)}, so uncordon or defer it"
             detail = f"the soak has no sample of {metric}; {remedy}"
             builder.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
+    for (node, metric), duration_s in evidence.undecided_durations_s.items():
+        if duration_s >= _UNDECIDED_EVIDENCE_TIMEOUT_S:
+            detail = (
+                f"{metric} has been worse too often to pass, and too rarely to prove harm; wait,"
+                " or roll back; `hitless set --soak 0s` skips all soaks"
+            )
+            builder.blockers.append(Blocker("precondition_failed", f"{node}/{metric}", detail))
+    is_recent = builder.now.monotonic_s - outcome.finished_s <= MAX_SAMPLE_AGE_S
+    return is_recent and not (evidence.missing_durations_s or evidence.undecided_durations_s)
+
+
+def _require_evidence(builder: DecisionBuilder, name: str, started_at: float) -> bool:
+    """Return whether the evidence lets the elapsed soak end, and is journaled."""
+    if not builder.operation.is_analyzed:
+        return True
+    if (evidence := get_evidence(builder)) is None:
+        return False
+    is_clear = has_clear_evidence(builder)
     for (node, metric), duration_s in evidence.inconclusive_durations_s.items():
         if duration_s >= _INCONCLUSIVE_EVIDENCE_TIMEOUT_S:
             detail = (
@@ -155,7 +188,7 @@ def _require_evidence(builder: DecisionBuilder, name: str, started_at: float) ->
         builder.may_start
         and evidence.observed_s >= min_observation_s
         and evidence.sampled_durations_s.get(started_at, math.inf) >= min_observation_s
-        and not (evidence.missing_durations_s or evidence.is_undecided)
+        and is_clear
         and not evidence.inconclusive_durations_s
         and builder.require(actions.RecordEvidence(name, started_at))
     )
@@ -167,32 +200,55 @@ def revert_regression(builder: DecisionBuilder) -> bool:
     if not (soaks.harmed_nodes or soaks.harmful_steps):
         return False
     nodes = [node for node in soaks.list_nodes_to_restore() if node not in state.deferred_hosts]
-    if not is_paused_by_operator(builder.operation):
-        for node in nodes:
-            _restore_node(builder, soaks.changes[node])
-        if soaks.harmful_steps:
-            undo = actions.UndoStep(soaks.harmful_steps[0])
+    step = soaks.harmful_steps[0] if soaks.harmful_steps else None
+    users = _list_schema_users(state) if step and step.startswith("expand:") else set()
+    if users - {*nodes, *(state.maintenances.keys() - state.deferred_hosts)}:
+        step = None  # A node that cannot be restored needs the expansion.
+    if not forbids_restores(builder.operation):
+        if step != "activate":  # The old release needs the old cap.
+            _restore_next_node(builder, nodes)
+        if step and not users:
+            undo = actions.UndoStep(step)
             if builder.observe(undo):
                 builder.propose(records.StepUndone(undo.subject))
             else:
                 builder.repeat(undo, EVIDENCE_INTERVAL_S)
-    return bool(nodes or soaks.harmful_steps)
+    return bool(nodes or step)
 
 
-def _restore_node(builder: DecisionBuilder, change: records.MaintenanceStarted) -> None:
-    role = get_role_name(change.role)
-    occupancy = get_occupancy(builder.state, role, runs_guests=change.runs_guests)
-    has_slot = not (occupancy.is_full or change.rack in occupancy.full_racks)
-    if has_slot and change.node not in builder.state.maintenances:
-        if change.runs_guests and change.strategy == "switch":  # Any guest may have arrived since.
-            change = msgspec.structs.replace(change, strategy="partial_drain")
-        builder.propose(change)
+def _list_schema_users(state: JournalState) -> set[str]:
+    """Return the nodes that run the new release, or may."""
+    return {node for node, _ in state.completed_releases} | state.maintenances.keys()
+
+
+def _restore_next_node(builder: DecisionBuilder, nodes: list[str]) -> None:
+    state, operation, constraints = builder.state, builder.operation, builder.observed.constraints
+    if operation.policy.budgets and not are_members_known(builder):
+        return
+    occupancies: dict[str, Occupancy] = {}  # By part.
+    for node in nodes:
+        change = operation.soaks.changes[node]
+        if change.role not in occupancies:
+            role = get_role_name(change.role)
+            occupancies[change.role] = get_occupancy(state, role, runs_guests=change.runs_guests)
+        occupancy = occupancies[change.role]
+        if occupancy.is_full or change.rack in occupancy.full_racks or node in state.maintenances:
+            continue
+        strategy = state.get_restore_strategy(change)
+        if strategy == "reboot" and node in operation.rolled_back_hosts and occupancy.active_count:
+            continue  # No planner has found room for several drains.
+        if wait := constraints.find_budget_wait(node):
+            builder.blockers.append(wait.build_blocker(node))
+        elif node not in constraints.blocked_nodes:
+            builder.propose(msgspec.structs.replace(change, strategy=strategy, is_early=False))
+            return
 
 
 def _needs_evidence(builder: DecisionBuilder) -> bool:
     """A pause can last for hours, so canaries stay observed in it until harm restores them."""
-    operation, finished_steps = builder.operation, builder.operation.finished_steps
-    if (pause := operation.pause) and pause.needs_resume:
+    state, operation = builder.state, builder.operation
+    finished_steps = operation.finished_steps
+    if (pause := operation.pause) and (pause.needs_resume or operation.awaits_window):
         forbids_restore = any(item.reason in _REASONS_WITHOUT_EVIDENCE for item in pause.blockers)
         if (
             forbids_restore
@@ -200,6 +256,13 @@ def _needs_evidence(builder: DecisionBuilder) -> bool:
             or not any(operation.soaks.canaries.values())
         ):
             return False
+    waits_for_hosts = pause and all(  # That can take days, and no other host changes meanwhile.
+        item.reason in ("host_waiting", "reboots_postponed")
+        or (item.reason == "member_version_mismatch" and item.subject in state.deferred_hosts)
+        for item in pause.blockers
+    )
+    if waits_for_hosts and not any(operation.soaks.canaries.values()):
+        return False
     if not operation.is_analyzed or operation.awaits_finalize or "stage" not in finished_steps:
         return False
     return any(

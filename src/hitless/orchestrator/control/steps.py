@@ -3,10 +3,15 @@
 from collections.abc import Callable
 from typing import TypeVar
 
-from hitless.orchestrator.control import actions, soaks
+from hitless.orchestrator.control import actions, ramp, soaks
 from hitless.orchestrator.control.admission import admit_next_node
 from hitless.orchestrator.control.builder import DecisionBuilder
-from hitless.orchestrator.control.canaries import needs_canary_soak
+from hitless.orchestrator.control.canaries import (
+    has_waiting_canary,
+    needs_canary_soak,
+    require_migration_checks,
+)
+from hitless.orchestrator.control.early_drains import list_early_hosts
 from hitless.orchestrator.control.limits import (
     find_suspended_node,
     find_window_blocker,
@@ -15,13 +20,15 @@ from hitless.orchestrator.control.limits import (
 from hitless.orchestrator.control.pauses import CHECK_INTERVAL_S, is_healthy
 from hitless.orchestrator.control.signals import require_step_signals
 from hitless.orchestrator.control.surveys import is_fleet_known
+from hitless.orchestrator.control.waits import list_waiting_nodes
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import PlanStep, StepKind
+from hitless.orchestrator.model.reboot_state import list_unrebooted_nodes
 
 T = TypeVar("T")
-# None while a step is in progress. Afterwards, the deferred hosts that keep it unfinished.
+# None while a step is in progress. Afterwards, the deferred or waiting nodes that leave it open.
 _Progress = tuple[Blocker, ...] | None
 # These steps stay in force once finished: they change whatever differs from the target again.
 # The driver repeats a backfill only if a node of the old release may have written behind it.
@@ -46,6 +53,7 @@ def advance_steps(builder: DecisionBuilder) -> None:
         len(results) == len(operation.plan.steps)
         and _may_follow(builder, tuple(results), results)
         and not (soaks.is_evidence_stopping(builder) or is_paused_by_operator(operation))
+        and not builder.state.copies_ahead
         and builder.observe(actions.ClearPreferredHosts("operation"))
     ):
         builder.propose(records.OperationFinished(operation.rules.result))
@@ -163,8 +171,14 @@ def _advance_role(builder: DecisionBuilder, step: PlanStep) -> _Progress:
     """The step ends when a survey finds nothing to do, since nodes can be added or reverted."""
     state, fleet, part = builder.state, builder.observed.fleet, step.subject
     backlog, role = fleet.backlogs[part], get_role_name(part)
-    if backlog.waiting_count > _keeps_last_node(builder, part) or find_suspended_node(
-        state, backlog.role
+    if not require_migration_checks(builder, backlog):
+        return None
+    has_remaining_node = backlog.remaining_count > _keeps_last_node(builder, part)
+    awaits_canary = has_waiting_canary(builder.operation, backlog)
+    if not awaits_canary and (
+        (has_remaining_node and backlog.ready_count)
+        or find_suspended_node(state, backlog.role)
+        or (backlog.role.runs_guests and list_early_hosts(state))
     ):
         admit_next_node(builder, backlog)
         return None
@@ -173,8 +187,12 @@ def _advance_role(builder: DecisionBuilder, step: PlanStep) -> _Progress:
         for node, item in state.maintenances.items()
     ):
         return None
-    if needs_canary_soak(builder.operation, part):
+    if backlog.role.runs_guests and ramp.is_rechecking_hosts(builder):
+        return None
+    if needs_canary_soak(builder.operation, part) and not awaits_canary:
         soaks.advance_step_soak(builder, f"role:{part}")
+    elif has_remaining_node:
+        return list_waiting_nodes(builder, backlog)
     elif builder.observe(actions.SurveyNodes(f"role:{part}", part)):
         return _list_unfinished_nodes(builder, part)
     return None
@@ -196,7 +214,14 @@ def _list_unfinished_nodes(builder: DecisionBuilder, part: str) -> _Progress:
         return None
     detail = f"is deferred, so release {operation.plan.target_release} is unconfirmed"
     deferred = sorted(filter(is_needed, state.deferred_hosts))
-    return tuple(Blocker("member_version_mismatch", node, detail) for node in deferred)
+    blockers = [Blocker("member_version_mismatch", node, detail) for node in deferred]
+    role = fleet.backlogs[part].role
+    is_postponing = operation.postpones_reboots and role.runs_guests and part == role.name
+    unrebooted = filter(None, map(fleet.nodes.get, list_unrebooted_nodes(state, operation)))
+    if is_postponing and any(node.role == role.name for node in unrebooted):
+        detail = "the hosts are switched in place, and their reboots are postponed"
+        blockers.append(Blocker("reboots_postponed", f"role:{part}", detail))
+    return tuple(blockers)
 
 
 def _advance_hold(builder: DecisionBuilder, step: PlanStep) -> _Progress:

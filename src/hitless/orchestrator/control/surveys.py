@@ -3,6 +3,7 @@
 from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.pauses import CHECK_INTERVAL_S, get_health, is_healthy
+from hitless.orchestrator.control.retries import get_remaining_delay_s
 from hitless.orchestrator.driver import Blocker
 
 # A listing is one request to the driver. It finds the nodes that have joined or reverted.
@@ -19,6 +20,7 @@ def observe_fleet(builder: DecisionBuilder) -> None:
     )
     if (outcome := builder.get_outcome(actions.SURVEY_FLEET)) is None:
         is_stopped = operation.pause is not None and operation.pause.needs_resume
+        is_stopped &= not (operation.policy.budgets and operation.soaks.harmed_nodes)
         if health and health.kind == "findings" and not is_stopped:
             builder.start(actions.SURVEY_FLEET)
         return
@@ -31,6 +33,8 @@ def observe_fleet(builder: DecisionBuilder) -> None:
         node
         for node, is_requested in fleet.stale.items()
         if not (is_requested or builder.is_running(actions.MaintainNode(node)))
+        and node not in builder.observed.suspect_hosts
+        and _is_retry_due(builder, node)
     ):
         builder.start(actions.ObserveNodes("survey", fleet.revision, names))
     if fleet.unreachable:
@@ -38,6 +42,12 @@ def observe_fleet(builder: DecisionBuilder) -> None:
         builder.repeat(retry, CHECK_INTERVAL_S)
     if is_healthy(builder.observed):  # Otherwise the members' findings name the cause.
         builder.blockers += list_fleet_blockers(builder)
+
+
+def _is_retry_due(builder: DecisionBuilder, node: str) -> bool:
+    """A restored host stays stale until then, which keeps it out of its backlog."""
+    delay_s = get_remaining_delay_s(builder.operation, node, builder.now.unix_s)
+    return builder.is_due(builder.now.monotonic_s + delay_s)
 
 
 def is_fleet_known(builder: DecisionBuilder) -> bool:

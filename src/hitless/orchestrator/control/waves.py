@@ -55,11 +55,16 @@ def advance_soak(builder: DecisionBuilder) -> None:
         builder.propose(records.SoakFinished(index))
 
 
+def has_host_probes(builder: DecisionBuilder) -> bool:
+    evidence = soaks.get_evidence(builder)
+    roles = (item.role for item in builder.observed.backlogs.values() if item.role.runs_guests)
+    return evidence is not None and all(role.name in evidence.probed_roles for role in roles)
+
+
 def _needs_guests(builder: DecisionBuilder) -> bool:
     """Without probes of the driver, a drained canary proves nothing. Creates go to it first."""
-    operation, evidence = builder.operation, soaks.get_evidence(builder)
-    roles = (item.role for item in builder.observed.backlogs.values() if item.role.runs_guests)
-    if evidence and all(role.name in evidence.probed_roles for role in roles):
+    operation = builder.operation
+    if has_host_probes(builder):
         return False
     next_size = operation.plan.wave_sizes[operation.wave_index + 1]
     if operation.policy.soak_s == 0 or len(operation.completed_hosts) >= next_size:

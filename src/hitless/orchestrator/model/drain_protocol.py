@@ -8,15 +8,21 @@ driver. A planner outlasts pauses and deferrals, and any one `reserve` or `drain
 It repeats a call that raised ConnectionError.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from typing import Literal, Protocol
 
 from hitless.orchestrator.driver import Driver
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.plan import Strategy
 from hitless.orchestrator.model.policy import Policy
-from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
+from hitless.orchestrator.model.records import (
+    CopyAheadDropped,
+    CopyAheadStarted,
+    MigrationFinished,
+    MigrationStarted,
+)
 
+DrainRecord = MigrationStarted | MigrationFinished | CopyAheadStarted | CopyAheadDropped
 DrainScope = Literal["all_guests", "guests_without_handoff"]
 DRAIN_SCOPES: dict[Strategy, DrainScope] = {
     "partial_drain": "guests_without_handoff",
@@ -53,8 +59,16 @@ class DrainContext(Protocol):
     def deferred_hosts(self) -> Collection[str]: ...
 
     @property
-    def wave_remaining_count(self) -> int:
-        """The hosts of this wave that have not started, the one being selected included."""
+    def lossy_hosts(self) -> Collection[str]:
+        """Those on which the gate of a drained host finds its former guests losing packets."""
+
+    @property
+    def early_hosts(self) -> Collection[str]:
+        """Of `hosts_in_maintenance`: after their drain, they wait for the canaries' soak."""
+
+    @property
+    def remaining_window_s(self) -> float:
+        """A maintenance that takes longer is not admitted."""
 
     @property
     def reboot_duration_s(self) -> float: ...
@@ -62,6 +76,20 @@ class DrainContext(Protocol):
     @property
     def automatic_resume_count(self) -> int:
         """The pauses that have ended by themselves since the latest progress."""
+
+    @property
+    def copies_ahead(self) -> Mapping[str, int]:
+        """The hosts whose guests are copied ahead, oldest first, each with its operation's ID."""
+
+    @property
+    def operation_id(self) -> int: ...
+
+    @property
+    def waiting_hosts(self) -> Mapping[str, DrainScope]:
+        """Those whose guests may be copied ahead now. It changes at any `await`."""
+
+    async def wait_for_copy_ahead(self) -> None:
+        """Block until the operation asks for copies ahead, or has some. Without one, forever."""
 
     def create_migration_id(self) -> str:
         """Return an ID that no leader has used."""
@@ -71,7 +99,7 @@ class DrainContext(Protocol):
     async def wait_until_running(self) -> None:
         """Block while the operation is paused. Call it before starting each migration."""
 
-    async def record(self, record: MigrationStarted | MigrationFinished) -> None:
+    async def record(self, record: DrainRecord) -> None:
         """Return once `record` is committed to the journal."""
 
 
@@ -80,13 +108,14 @@ class DrainPlanner(Protocol):
         """Follow the fleet and its migrations until cancelled. Runs beside the other methods."""
 
     async def select_host(
-        self, candidates: Mapping[str, DrainScope], full_racks: Collection[str]
+        self, candidates: Mapping[str, DrainScope], full_racks: Container[str]
     ) -> str | None:
         """Choose the next host, outside `full_racks`, with no effect on the cloud.
 
         Returns None if a host in maintenance or a migration must finish first; the executor asks
         again when a host leaves maintenance, and every second. Raises BlockedError when no safe
-        move is left. A paused executor calls it as its fresh check.
+        move is left. A paused executor calls it as its fresh check. It may be called again as soon
+        as the host is in `hosts_in_maintenance`, before its `reserve`.
         """
 
     async def reserve(self, host: str, scope: DrainScope) -> bool:
@@ -117,7 +146,10 @@ class DrainPlanner(Protocol):
         """A pause has ended, so refused destinations and guests get another attempt."""
 
     def estimate_drain_s(self, host: str, scope: DrainScope) -> float:
-        """How long `drain` is expected to take, for the host that `select_host` returned."""
+        """How long `drain` is expected to take, for the host that `select_host` returned.
+
+        It includes the time by which similar hosts have exceeded `reboot_duration_s`.
+        """
 
 
 DrainPlannerFactory = Callable[[DrainContext], DrainPlanner]

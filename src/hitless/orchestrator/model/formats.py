@@ -8,6 +8,7 @@ since older versions ignore it; no decision may then depend on its presence.
 import msgspec
 
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.plan import Plan
 
 JOURNAL_FORMAT_VERSION = 3
@@ -71,10 +72,10 @@ _VERSION_2_COMMANDS: dict[type[records.Record], str] = {
     records.RecoveryEnded: "end recovery",
 }
 _TYPES_BY_COMMAND = {command: record_type for record_type, command in _VERSION_2_COMMANDS.items()}
-INFORMATIONAL_TYPES = (records.PhaseStarted,)
+INFORMATIONAL_TYPES = (records.PhaseStarted, records.GuestsListed)
 
 
-class FormatError(Exception):
+class FormatError(RefusedError):
     """The journal's format limit excludes a record."""
 
 
@@ -83,6 +84,25 @@ def get_format_version(record: records.Record) -> int:
     if type(record) not in _VERSION_1_TYPES:
         return 2 if type(record) in _VERSION_2_TYPES else 3
     match record:
+        case records.OperationStarted(Plan(policy=policy)) | records.PolicyChanged(policy) if (
+            policy.copy_ahead_hosts is not msgspec.UNSET
+        ):
+            return 3
+        case records.OperationStarted(plan) if plan.single_rack_roles:
+            return 3
+        case records.OperationStarted(Plan(policy=policy)) | records.PolicyChanged(policy) if (
+            isinstance(policy.max_deferred_hosts, str)
+            or policy.is_window_chosen is not msgspec.UNSET
+            or policy.ramp_s is not msgspec.UNSET
+            or policy.start_time is not msgspec.UNSET
+            or policy.schedule is not msgspec.UNSET
+            or policy.postpone_reboots is not msgspec.UNSET
+            or (policy.hosts, policy.stages, policy.budgets) != (msgspec.UNSET,) * 3
+            or policy.blackouts is not msgspec.UNSET
+            or policy.notice_s is not msgspec.UNSET
+            or policy.unmigratable_guests is not msgspec.UNSET
+        ):
+            return 3
         case records.OperationStarted(plan) if plan.replaced_releases:
             return 2
         case records.OperationStarted(plan) if plan.services:
@@ -93,6 +113,8 @@ def get_format_version(record: records.Record) -> int:
             return 2
         case records.OperationStarted(plan):
             blockers = plan.blockers
+        case records.MaintenanceStarted(is_early=True):
+            return 3
         case records.MaintenanceStarted():
             blockers = record.known_blockers
         case records.NodeFailed() | records.Paused():
@@ -101,6 +123,8 @@ def get_format_version(record: records.Record) -> int:
             return 2
         case _:
             blockers = ()
+    if any(blocker.reason in ("host_waiting", "reboots_postponed") for blocker in blockers):
+        return 3
     return 1 if all(blocker.reason in _VERSION_1_REASONS for blocker in blockers) else 2
 
 

@@ -9,6 +9,7 @@ from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.manifest import Feature, Service
 
+_MARGIN_RATIO, _MIN_MARGIN_S = 0.5, 10.0
 Direction = Literal["upgrade", "rollback"]
 # "switch": in place, by each component's switch method; guests are handed off.
 # "partial_drain": migrate the guests that cannot be handed off, then switch in place.
@@ -58,6 +59,17 @@ class ComponentPlan(msgspec.Struct, frozen=True):
     switch: str
 
 
+class WindowForecast(msgspec.Struct, frozen=True):
+    start: float
+    end: float
+    hosts: tuple[str, ...]  # That are expected to start in it. The order is not binding.
+
+
+class StageForecast(msgspec.Struct, frozen=True):
+    name: str
+    hosts: tuple[str, ...]  # That have yet to change.
+
+
 class Forecast(msgspec.Struct, frozen=True):
     duration_s: float  # Soak included; blocked hosts excluded.
     soak_s: float
@@ -67,6 +79,16 @@ class Forecast(msgspec.Struct, frozen=True):
     migrated_mib: float = 0
     blockers: tuple[Blocker, ...] = ()  # Guests and pools that are expected to pause the drain.
     limiting_pool: str = ""  # Its spare memory delays the end more than the host limit does.
+    is_extrapolated: bool = False  # The dry run was too slow to reach the last host.
+    recommended_deferral_limit: int = 0  # For `max_deferred_hosts`. 0 in a small fleet.
+    # The guests that cannot migrate, and whose hosts the policy switches without their reboot.
+    postponements: tuple[Blocker, ...] = ()
+    # These two are set with a schedule, a blackout or a notice.
+    windows: tuple[WindowForecast, ...] = ()  # Up to the last one that is used.
+    finish_time: float | None = None  # None if the windows do not suffice.
+    stages: tuple[StageForecast, ...] = ()  # If the policy has any.
+    unselected_hosts: tuple[str, ...] = ()  # Left for later, or rolled back.
+    is_constrained: bool = False  # Budgets or stages keep a slot empty for most of the time.
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -92,9 +114,12 @@ class Plan(msgspec.Struct, frozen=True):
     replaced_releases: tuple[str, ...] = ()
     excused_signals: tuple[str, ...] = ()  # They failed before the replacement.
     keeps_platform: bool = False  # A reboot for the last of them counts for the newer release.
-    reboot_nodes: tuple[str, ...] = ()  # Of a replacement: all that need its platform, or have it.
+    # Of a replacement, or with `postpone_reboots`: all that need its platform, or have it.
+    reboot_nodes: tuple[str, ...] = ()
     component_groups: dict[str, tuple[str, ...]] = {}  # As in the manifest.
     skips_reboot: bool = False  # The strategy "reboot" installs without one.
+    single_rack_roles: tuple[str, ...] = ()  # They have `one_rack_at_a_time`.
+    copy_ahead_obstacle: str = ""  # Why the policy's `copy_ahead_hosts` will have no effect.
 
     def is_analyzed(self, policy: Policy) -> bool:
         """Whether roles have canaries, and soaks collect evidence about the cloud's services."""
@@ -102,6 +127,11 @@ class Plan(msgspec.Struct, frozen=True):
             self.target_release
         )
         return policy.soak_s > 0 and is_cloud_upgrade
+
+    @property
+    def margin_s(self) -> float:
+        """What an admission keeps before a scheduled window's end or a blackout, for an overrun."""
+        return _MIN_MARGIN_S + _MARGIN_RATIO * self.reboot_duration_s
 
     def list_releases(self) -> tuple[str, ...]:
         """Return every release that a node may run during the operation."""

@@ -1,5 +1,7 @@
 """Tracks the platform that each node has booted, and the reboots that it still needs."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from hitless.orchestrator.model import records
@@ -54,13 +56,21 @@ def add_pending_reboot(state: JournalState, reboot: records.RebootPending) -> No
         state.platforms.setdefault(reboot.node, "new" if reboot.is_undo else "old")
 
 
+def list_unrebooted_nodes(state: JournalState, operation: Operation) -> Iterator[str]:
+    """Yield the nodes whose reboot `operation` has yet to begin, and has not left pending."""
+    for node, platform in state.platforms.items():
+        is_pending = _is_of_latest_operation(state, state.pending_reboots.get(node))
+        if platform == "old" and not is_pending and node not in state.absent_nodes:
+            yield node
+
+
 def settle_reboots(state: JournalState, operation: Operation) -> None:
     """Give each node that lacks the target's platform, such as a removed one, a pending reboot."""
     release, is_undo = operation.newer_release, operation.is_rollback
     for node, platform in state.platforms.items():
         pending = state.pending_reboots.get(node)
         if platform == ("old" if is_undo else "new"):
-            if pending and pending.release == release:
+            if _is_of_latest_operation(state, pending):
                 del state.pending_reboots[node]
         elif pending is None or (pending.release, pending.is_undo) != (release, is_undo):
             state.pending_reboots[node] = records.RebootPending(

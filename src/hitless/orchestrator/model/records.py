@@ -13,6 +13,7 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker, Move
 from hitless.orchestrator.model.analysis import Comparison
+from hitless.orchestrator.model.periods import Interval
 from hitless.orchestrator.model.plan import Plan, PlanStep, Strategy
 from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.headers import FleetHeader, Position, SchemaRun
@@ -47,6 +48,8 @@ class OperationStarted(_Tagged, frozen=True):
 
     plan: Plan
     window_end: float
+    ticket: str = ""
+    comment: str = ""
 
 
 class PolicyChanged(_Tagged, frozen=True):
@@ -78,6 +81,7 @@ class MaintenanceStarted(_Tagged, frozen=True):
     runs_guests: bool = False
     rack: str = ""
     known_blockers: tuple[Blocker, ...] = ()  # In a rollback: checks that failed beforehand.
+    is_early: bool = False  # The host is only drained, until its MaintenanceResumed.
 
 
 class RebootPending(_Tagged, frozen=True):
@@ -87,6 +91,7 @@ class RebootPending(_Tagged, frozen=True):
     release: str  # Whose manifest has the reboot commands.
     is_undo: bool = False
     is_automatic: bool = False  # Otherwise it waits for `hitless host reboot`.
+    detail: str = ""  # Why the policy has postponed it.
 
 
 class RebootPostponed(_Tagged, frozen=True):
@@ -105,7 +110,7 @@ class JobStarted(MaintenanceStarted, frozen=True, kw_only=True):
 
 
 class MaintenanceResumed(_Tagged, frozen=True):
-    """Admits a node that a replaced upgrade has left in maintenance."""
+    """Admits a node that a replaced upgrade has left in maintenance, or that was drained early."""
 
     node: str
 
@@ -148,6 +153,26 @@ class NodeFailed(_Tagged, frozen=True):
     blockers: tuple[Blocker, ...]
 
 
+class RetryScheduled(_Tagged, frozen=True):
+    """The host's NodeFailed pauses nothing. Once restored, the host is changed again."""
+
+    node: str
+
+
+class NoiseFound(_Tagged, frozen=True):
+    """The restored host loses packets too, so its failed gates say nothing about the release."""
+
+    node: str
+    detail: str
+
+
+class LossFound(_Tagged, frozen=True):
+    """The drained host's guests lose packets on their new hosts. Its gate is repeated."""
+
+    node: str
+    blockers: tuple[Blocker, ...]
+
+
 class MigrationStarted(_Tagged, frozen=True):
     move: Move
     memory_mib: int
@@ -158,6 +183,22 @@ class MigrationFinished(_Tagged, frozen=True):
     state: Literal["completed", "aborted"]
     copied_mib: float = 0
     detail: str = ""
+
+
+class CopyAheadStarted(_Tagged, frozen=True):
+    """The guests of the waiting host are copied, until its drain starts or CopyAheadDropped."""
+
+    node: str
+    guest_count: int
+    memory_mib: int
+
+
+class CopyAheadDropped(_Tagged, frozen=True):
+    """Committed after the cancellation of the host's copies."""
+
+    node: str
+    cause: str
+    copied_mib: float
 
 
 class SoakStarted(_Tagged, frozen=True):
@@ -210,6 +251,37 @@ class Resumed(_Tagged, frozen=True):
     window_end: float
 
 
+class WindowOpened(_Tagged, frozen=True):
+    """The next window of the policy's schedule has begun."""
+
+    window_end: float
+
+
+class NodeWithdrawn(_Tagged, frozen=True):
+    """The node leaves its maintenance unchanged, and waits for another turn."""
+
+    node: str
+    detail: str
+    retry_time: float | None = None  # Of a hook's "later".
+
+
+class GuestsListed(_Tagged, frozen=True):
+    """The guests that the host had at its cordon. Its hooks and notices name them."""
+
+    node: str
+    guest_ids: tuple[str, ...]
+
+
+class NoticeIssued(_Tagged, frozen=True):
+    """An event for the tenants of the host. Webhooks deliver it."""
+
+    node: str
+    event: Literal["scheduled", "started", "ended"]
+    guest_ids: tuple[str, ...]
+    window: Interval | None = None  # If scheduled: when its maintenance may happen.
+    result: MaintenanceResult | None = None  # If ended.
+
+
 class ReadyToFinalize(_Tagged, frozen=True):
     """The upgrade holds here until `finalize` or `rollback`."""
 
@@ -223,8 +295,35 @@ class OperationFinished(_Tagged, frozen=True):
 
 
 class HostDeferred(_Tagged, frozen=True):
+    """Without an actor it is the failure budget's, which undoes it once the host has returned."""
+
     node: str
     deferred: bool
+    detail: str = ""  # What the budget has observed.
+
+
+class HostsRolledBack(_Tagged, frozen=True):
+    """An operator's request. The hosts are restored, and wait until it is undone."""
+
+    nodes: tuple[str, ...]
+    is_undo: bool = False
+
+
+class LabelsChanged(_Tagged, frozen=True):
+    nodes: tuple[str, ...]
+    labels: dict[str, str | None]  # None removes the label.
+
+
+class SlotReleased(_Tagged, frozen=True):
+    """The lost host stays in maintenance, but does not count against the limit, or get effects."""
+
+    node: str
+
+
+class SlotAcquired(_Tagged, frozen=True):
+    """The host has returned. Its maintenance counts against the limit again, and continues."""
+
+    node: str
 
 
 class PlatformObserved(_Tagged, frozen=True):
@@ -301,6 +400,13 @@ class FleetRecovered(_Tagged, frozen=True):
     unread_nodes: frozenset[str]
 
 
+class ReplacedJournalNoted(_Tagged, frozen=True):
+    """Follows JournalRestored: the header of the journal that the restore has replaced."""
+
+    fleet: FleetHeader
+    position: Position
+
+
 class MaintenanceRecovered(_Tagged, frozen=True):
     """The actions that the node's header shows for its maintenance, each with its release."""
 
@@ -334,16 +440,29 @@ Record = (
     | ActionStarted
     | ActionFinished
     | NodeFailed
+    | RetryScheduled
+    | NoiseFound
+    | LossFound
     | MigrationStarted
     | MigrationFinished
+    | CopyAheadStarted
+    | CopyAheadDropped
     | SoakStarted
     | SoakFinished
     | Paused
     | Resumed
+    | WindowOpened
+    | NodeWithdrawn
+    | GuestsListed
+    | NoticeIssued
     | ReadyToFinalize
     | FinalizeRequested
     | OperationFinished
     | HostDeferred
+    | HostsRolledBack
+    | LabelsChanged
+    | SlotReleased
+    | SlotAcquired
     | ManualCommand
     | StepsReordered
     | RebootPending
@@ -366,6 +485,7 @@ Record = (
     | FleetRegistered
     | JournalOutdated
     | FleetRecovered
+    | ReplacedJournalNoted
     | MaintenanceRecovered
     | SchemaTableChanged
 )

@@ -16,6 +16,7 @@ class RecoveryState:
     last_sequences: dict[int, int] = dataclasses.field(default_factory=dict)  # By epoch.
     is_outdated: bool = False  # From JournalOutdated to the next JournalRestored.
     recovered: records.FleetRecovered | None = None  # The latest.
+    replaced: records.ReplacedJournalNoted | None = None  # From a restore to its recovery.
     # Those that it could not read, and that have completed no maintenance since.
     unread_nodes: set[str] = dataclasses.field(default_factory=set)
     schema_runs: tuple[SchemaRun, ...] | None = None  # None before the first change.
@@ -55,8 +56,11 @@ class RecoveryState:
             case records.JournalOutdated():
                 self.is_outdated = True
             case records.JournalRestored():
-                self.is_outdated = False
+                self.is_outdated, self.replaced = False, None
                 self.previous_installs.clear()
+            case records.ReplacedJournalNoted() as replaced:
+                self.replaced = replaced
             case records.FleetRecovered(fleet) as record:
+                self.replaced = None
                 self.fleet_id, self.schema_runs = fleet.fleet_id, fleet.schema_runs
                 self.recovered, self.unread_nodes = record, set(record.unread_nodes)

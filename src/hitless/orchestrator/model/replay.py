@@ -2,9 +2,22 @@
 
 import msgspec
 
+from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import reboot_state, records, release_history
 from hitless.orchestrator.model.formats import upgrade_record
-from hitless.orchestrator.model.state import JournalError, JournalState, Maintenance, Operation
+from hitless.orchestrator.model.maintenance_replay import (
+    apply_to_maintenance,
+    drop_canary,
+    start_maintenance,
+    start_restore,
+)
+from hitless.orchestrator.model.periods import Interval
+from hitless.orchestrator.model.state import (
+    HostLoss,
+    JournalError,
+    JournalState,
+    Operation,
+)
 
 
 def apply_entry(state: JournalState, entry: records.Entry) -> None:
@@ -16,19 +29,32 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
     match record:
         case records.OperationStarted():
             _start_operation(state, record, entry)
-        case records.HostDeferred(node, deferred):
+        case records.HostDeferred(node, deferred, detail):
             (state.deferred_hosts.add if deferred else state.deferred_hosts.discard)(node)
+            state.lost_hosts.pop(node, None)
             if entry.actor:
                 command = "host defer" if deferred else "host defer --undo"
                 state.command_sequences[command, node] = entry.sequence
+            elif deferred and operation:
+                state.lost_hosts[node] = HostLoss(entry.time, detail)
+                operation.loss_counts[node] = operation.loss_counts.get(node, 0) + 1
             if deferred:
-                _drop_canary(state, node, entry.time)
+                drop_canary(state, node, entry.time)
+        case records.LabelsChanged(nodes, changes):
+            state.label_sequence = entry.sequence
+            for node in nodes:
+                labels = {**state.labels.get(node, {}), **changes}
+                state.labels[node] = {key: value for key, value in labels.items() if value}
         case records.MigrationStarted(move):
             state.migrations[move.migration_id] = record
         case records.MigrationFinished(move, outcome):
             start = state.migrations.pop(move.migration_id, None)
             if operation and start and outcome == "completed":
                 operation.migrated_mib += start.memory_mib
+        case records.CopyAheadStarted(node) if operation:
+            state.copies_ahead[node] = operation.operation_id
+        case records.CopyAheadDropped(node):
+            state.copies_ahead.pop(node, None)
         case records.ManualCommand("host remove requested", node):
             state.requested_removals.add(node)
         case records.ManualCommand("host remove refused", node):
@@ -36,13 +62,16 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
         case records.ManualCommand("host remove", node):
             state.requested_removals.discard(node)
             state.removed_nodes.add(node)
+            state.absent_nodes.add(node)
             if operation:
                 state.recently_removed_nodes.add(node)
-            _drop_canary(state, node, entry.time)
+                operation.retries.pop(node, None)
+            drop_canary(state, node, entry.time)
             state.job_failures.pop(node, None)
             if node in state.maintenances:
                 state.maintenances[node].is_removed = True
                 state.maintenances[node].is_suspended = False
+                state.maintenances[node].has_slot = True  # Only to end it.
         case records.ManualCommand("rollback", actor) if operation:
             operation.rollback_requested_by = actor
         case records.ManualCommand("rollback refused") if operation:
@@ -68,6 +97,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             records.ManualCommand()
             | records.FleetRegistered()
             | records.JournalOutdated()
+            | records.ReplacedJournalNoted()
             | records.SchemaTableChanged()
         ):
             pass
@@ -78,7 +108,7 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
         case records.RebootPending():
             reboot_state.add_pending_reboot(state, record)
         case records.JobStarted():
-            _start_maintenance(state, record, entry, operation_id=0)
+            start_maintenance(state, record, entry, operation_id=0)
             if record.kind == "switch":
                 state.manually_switched_nodes.add(record.node)
             if reboot := record.reboot:
@@ -91,12 +121,19 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             | records.ActionStarted(node)
             | records.ActionFinished(node)
             | records.NodeFailed(node)
+            | records.LossFound(node)
             | records.PhaseStarted(node)
             | records.MaintenanceRecovered(node)
             | records.MaintenanceResumed(node)
+            | records.RetryScheduled(node)
+            | records.NodeWithdrawn(node)
+            | records.GuestsListed(node)
+            | records.NoticeIssued(node, "started" | "ended")
+            | records.SlotReleased(node)
+            | records.SlotAcquired(node)
             | records.MaintenanceEnded(node)
         ) if node in state.maintenances:
-            _apply_to_maintenance(state, state.maintenances[node], entry)
+            apply_to_maintenance(state, state.maintenances[node], entry)
         case _ if operation is None:
             raise JournalError(f"entry {entry.sequence} needs an unfinished operation: {record}")
         case _:
@@ -113,6 +150,7 @@ def _discard_progress(state: JournalState) -> None:
     state.operation, state.is_restored, state.max_format_version = None, True, None
     state.maintenances.clear()
     state.migrations.clear()
+    state.copies_ahead.clear()
     state.platforms.clear()
     state.manually_switched_nodes.clear()
 
@@ -134,6 +172,7 @@ def _start_operation(
         raise JournalError(f"entry {entry.sequence} starts a {plan.direction} out of order")
     if previous is None:
         state.platforms = {node.name: "old" for node in plan.nodes if node.strategy == "reboot"}
+        state.platforms |= dict.fromkeys(plan.reboot_nodes, "old")
         for node, reboot in state.pending_reboots.items():
             if reboot.release == plan.target_release:  # The undo of an earlier attempt.
                 state.platforms[node] = "changing"
@@ -153,6 +192,7 @@ def _start_operation(
     if is_upgrade:
         release_history.start_upgrade(state, plan)
     for maintenance in state.maintenances.values():
+        maintenance.is_retried = maintenance.is_early = maintenance.is_withdrawn = False
         maintenance.is_suspended = is_replacement and not (
             maintenance.job or maintenance.is_removed
         )
@@ -165,29 +205,34 @@ def _start_operation(
             maintenance.operation_id, maintenance.is_reversed = entry.sequence, True
             maintenance.succeeded, maintenance.failure, maintenance.harm = set(reboots), (), ()
     state.manually_switched_nodes.clear()
+    absent_nodes = state.absent_nodes if previous else ()  # The plan has surveyed the others.
+    state.job_releases = {n: r for n, r in state.job_releases.items() if n in absent_nodes}
     state.is_restored, state.discarded_operation = False, None
     previous_id = state.operation.operation_id if state.operation else 0
     state.operation = Operation(entry.sequence, plan, plan.policy, record.window_end, entry.time)
     state.operation.has_explicit_window = plan.policy.has_explicit_window
+    state.operation.planned_hosts = frozenset(n.name for n in plan.nodes if n.runs_guests)
     state.operation.previous_operation_id = previous_id
+    state.operation.ticket = record.ticket
+    state.operation.comment = record.comment
+    state.absent_nodes.difference_update(node.name for node in plan.nodes)
     state.operation.soaks.hardware_classes = {n.name: n.hardware_class for n in plan.nodes}
     state.operation.initial_releases = dict(state.completed_releases)
-
-
-def _start_maintenance(
-    state: JournalState, start: records.MaintenanceStarted, entry: records.Entry, operation_id: int
-) -> None:
-    if start.node in state.maintenances:
-        raise JournalError(f"entry {entry.sequence}: {start.node} is in maintenance already")
-    state.maintenances[start.node] = Maintenance(start, operation_id, entry.time, start.baseline)
 
 
 def _apply_to_operation(state: JournalState, operation: Operation, entry: records.Entry) -> None:
     record, time = entry.record, entry.time
     match record:
         case records.PolicyChanged(policy, window_end):
+            if operation.postpones_reboots and not policy.postpone_reboots:
+                _reopen_switched_hosts(state, operation, time)
             operation.has_explicit_window |= window_end != operation.window_end
-            operation.policy, operation.window_end = policy, window_end
+            operation.has_explicit_window |= policy.is_scheduled
+            operation.policy = policy
+            operation.set_window_end(window_end, time)
+        case records.WindowOpened(window_end):
+            operation.set_window_end(window_end, time)
+            operation.automatic_resume_count = 0
         case records.StepStarted(step):
             operation.started_steps[step] = time
             state.attempted_steps.add(step)
@@ -222,7 +267,11 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
                 operation.pause
             ):
                 operation.blocker_sequence = entry.sequence
+            if _is_closing(record):  # Its blocker can outlast the start of the next window.
+                has_ended = time >= operation.window_end
+                operation.is_window_closed |= has_ended or not _is_closing(operation.pause)
             operation.pause = record
+            operation.allows_restores &= not entry.actor
             if any(item.reason == "journal_restored" for item in record.blockers):
                 steps = operation.plan.steps  # Any of those before the hold may have run.
                 state.attempted_steps.update(s.name for s in steps if s.kind != "contract")
@@ -239,33 +288,91 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
                     operation.soaks.start_times.clear()
                 operation.rollback_requested_by = None
                 operation.known_blockers.clear()
+                for retry in operation.retries.values():
+                    retry.is_accepted = True
                 operation.soaks.accept_harm()
                 operation.accepted_blockers.update(
                     operation.pause.blockers if operation.pause else ()
                 )
             operation.end_pause(time)
             operation.window_end = window_end
+        case records.HostsRolledBack():
+            operation.count_soak_time(time)
+            _roll_back_hosts(operation, record)
+        case records.NoiseFound(node):
+            operation.noisy_hosts.add(node)
+        case records.NoticeIssued(node, window=Interval() as window):
+            earlier = (item for item in operation.notices.get(node, ()) if item.end > time)
+            operation.notices[node] = [*earlier, window]
         case records.ReadyToFinalize():
             operation.is_ready = True
         case records.FinalizeRequested(window_end):
-            operation.is_finalize_requested, operation.window_end = True, window_end
-            operation.has_explicit_window = False
+            operation.is_finalize_requested = True
+            operation.set_window_end(window_end, time)
+            operation.has_explicit_window = operation.find_next_window(time) is not None
         case records.OperationFinished(result):
             operation.end_pause(time)
             operation.result, operation.finished_at = result, time
             state.max_format_version = None
             state.deferred_hosts.clear()
+            state.lost_hosts.clear()
             reboot_state.settle_reboots(state, operation)
             release_history.finish_operation(state, operation)
         case records.MaintenanceStarted():
-            _start_maintenance(state, record, entry, operation.operation_id)
+            start_maintenance(state, record, entry, operation.operation_id)
+            operation.withdrawals.pop(record.node, None)
+            if record.runs_guests:
+                operation.host_started_at = time
+            if record.strategy != "switch":  # Its drain takes over the copies.
+                state.copies_ahead.pop(record.node, None)
             if record.node in operation.soaks.harmed_nodes:
-                _start_restore(state, operation, state.maintenances[record.node])
-            _drop_canary(state, record.node, time)
+                start_restore(state, operation, state.maintenances[record.node])
+            drop_canary(state, record.node, time)
         case records.BaselineRecorded(node, baseline):
             operation.baselines[node] = baseline
         case _:
             raise JournalError(f"entry {entry.sequence} needs its node in maintenance: {record}")
+
+
+def _is_closing(pause: records.Paused | None) -> bool:
+    return pause is not None and any(item.reason == "window_closing" for item in pause.blockers)
+
+
+def _reopen_switched_hosts(state: JournalState, operation: Operation, time: float) -> None:
+    """Their reboot is a change of its own, with a canary for each hardware class."""
+    for host in reboot_state.list_unrebooted_nodes(state, operation):
+        if change := operation.soaks.changes.get(host):
+            drop_canary(state, host, time)
+            operation.soaks.remove_change(host, change.role)
+            operation.completed_hosts.discard(host)
+            operation.completed_parts.discard((host, change.role))
+            state.completed_releases.pop((host, change.role), None)
+
+
+def _roll_back_hosts(operation: Operation, record: records.HostsRolledBack) -> None:
+    """They take the path of harmed nodes. The previous release needs the previous cap."""
+    soaks = operation.soaks
+    requests = {
+        node: (Blocker("operator_hold", node, "an operator has rolled it back"),)
+        for node in record.nodes
+        if node in soaks.changes
+    }
+    if record.is_undo:
+        operation.rolled_back_hosts.difference_update(record.nodes)
+        soaks.harmed_nodes = {n: b for n, b in soaks.harmed_nodes.items() if b != requests.get(n)}
+        return
+    operation.rolled_back_hosts.update(record.nodes)
+    if not requests:
+        return
+    soaks.harmed_nodes = requests | soaks.harmed_nodes
+    operation.allows_restores = True
+    operation.is_ready = operation.is_finalize_requested = False
+    operation.started_steps.pop("hold", None)
+    operation.finished_steps.pop("hold", None)
+    if "activate" in operation.started_steps:
+        soaks.harmful_steps = list(dict.fromkeys(["activate", *soaks.harmful_steps]))
+        soaks.soaked_steps.discard("activate")
+        soaks.start_times.pop("activate", None)
 
 
 def _list_blockers_needing_resume(pause: records.Paused | None) -> set[tuple[str, str]]:
@@ -280,6 +387,7 @@ def _apply_to_soaks(operation: Operation, entry: records.Entry) -> None:
     match record:
         case records.StepSoakStarted(step):
             soaks.start_times[step] = entry.time
+            soaks.attempted_steps.add(step)
         case records.StepSoakFinished(step):
             soaks.start_times.pop(step, None)
             soaks.soaked_steps.add(step)
@@ -301,141 +409,3 @@ def _apply_to_soaks(operation: Operation, entry: records.Entry) -> None:
         for node in record.nodes:
             blockers = (item for item in record.blockers if item.subject.startswith(f"{node}/"))
             soaks.harmed_nodes[node] = tuple(blockers) or record.blockers
-
-
-def _drop_canary(state: JournalState, node: str, time: float) -> None:
-    """`node` gives no more evidence, so its class needs another canary and a whole soak."""
-    if (operation := state.get_unfinished_operation()) is None:
-        return
-    soaks = operation.soaks
-    for part, canaries in soaks.canaries.items():
-        if node in canaries:
-            canaries.remove(node)
-            operation.count_soak_time(time)
-            soaks.start_times.pop(f"role:{part}", None)
-            if node in operation.completed_hosts:
-                operation.soak_started_at = None
-
-
-def _start_restore(state: JournalState, operation: Operation, maintenance: Maintenance) -> None:
-    """The maintenance continues as if it had just changed the node."""
-    node, part = key = maintenance.start.node, maintenance.start.role
-    maintenance.harm = operation.soaks.harmed_nodes.pop(node)
-    maintenance.has_actions = maintenance.is_reversed = True
-    operation.soaks.remove_change(node, part)
-    operation.completed_hosts.discard(node)
-    state.completed_releases.pop(key, None)
-    if key in operation.initial_releases:
-        state.completed_releases[key] = operation.initial_releases[key]
-
-
-def _apply_to_maintenance(
-    state: JournalState, maintenance: Maintenance, entry: records.Entry
-) -> None:
-    record, node = entry.record, maintenance.start.node
-    match record:
-        case records.BaselineRecorded(_, baseline):
-            maintenance.baseline = baseline
-        case records.ActionStarted(_, action):
-            if maintenance.pending:
-                raise JournalError(f"entry {entry.sequence}: {maintenance.pending} is unfinished")
-            maintenance.pending, maintenance.pending_since = record, entry.time
-            if action == "undo" and not (maintenance.has_actions or maintenance.job):
-                maintenance.is_reversed = True  # Its install is earlier, and may have booted.
-            if not (maintenance.job and action == "verify"):  # Which a job may run beforehand.
-                maintenance.has_actions = True
-            if action in ("install", "undo"):
-                reboot_state.set_platform(state, maintenance, "changing")
-            _record_attempt(state, maintenance, record)
-            state.unchanged_nodes.discard(node)
-        case records.ActionFinished(_, action, step_id, outcome):
-            if maintenance.pending is None or maintenance.pending.step_id != step_id:
-                raise JournalError(f"entry {entry.sequence}: step {step_id} was not started")
-            if outcome == "succeeded":
-                maintenance.succeeded.add((action, maintenance.pending.release))
-                if action == "verify_undo":
-                    state.installed_releases.pop(node, None)
-                if action in ("verify", "verify_undo") and not _is_superseded(
-                    state, maintenance, maintenance.pending.release
-                ):
-                    reboot_state.set_platform(
-                        state, maintenance, "new" if action == "verify" else "old"
-                    )
-                    reboot_state.clear_pending_reboot(
-                        state, maintenance, is_undo=action == "verify_undo"
-                    )
-            maintenance.pending = None
-        case records.PhaseStarted(_, phase):
-            maintenance.phase = phase
-        case records.MaintenanceRecovered(_, succeeded, pending):
-            maintenance.succeeded, maintenance.has_actions = set(succeeded), True
-            maintenance.pending, maintenance.pending_since = pending, entry.time
-            maintenance.is_reversed = bool(state.operation and state.operation.is_rollback)
-        case records.MaintenanceResumed():
-            maintenance.is_suspended = False
-        case records.NodeFailed(_, blockers):
-            maintenance.failure = blockers
-        case records.MaintenanceEnded(_, result):
-            del state.maintenances[node]
-            operation = state.get_unfinished_operation()
-            is_rolled_back = result == "completed" and operation and operation.is_rollback
-            if (result == "restored" or is_rolled_back) and not maintenance.job:
-                state.unchanged_nodes.add(node)
-            if result == "completed":
-                _complete_maintenance(state, maintenance)
-                if node in state.deferred_hosts:
-                    _drop_canary(state, node, entry.time)
-            elif maintenance.job and maintenance.failure and not maintenance.is_removed:
-                state.job_failures[node] = maintenance.failure
-
-
-def _record_attempt(
-    state: JournalState, maintenance: Maintenance, intent: records.ActionStarted
-) -> None:
-    operation = state.operation
-    if intent.action == "install":
-        installed = state.installed_releases.setdefault(intent.node, [])
-        is_restore = operation and intent.release in operation.plan.replaced_releases
-        if operation and is_restore and not maintenance.job:  # It follows the undo of the target.
-            installed[:] = [release for release in installed if release != operation.newer_release]
-        installed.append(intent.release)
-        earlier = state.earlier_reboots.get(intent.node)
-        if earlier and earlier.is_undo and earlier.release == intent.release:
-            del state.earlier_reboots[intent.node]  # Nobody has postponed the undo of this install.
-    if maintenance.is_reversed and operation and intent.release == operation.newer_release:
-        # An action of the previous operation can end after the takeover. `intent` reverts it.
-        maintenance.succeeded = {
-            (action, release)
-            for action, release in maintenance.succeeded
-            if release == intent.release or (action == "reboot" and intent.action != "install")
-        }
-
-
-def _is_superseded(state: JournalState, maintenance: Maintenance, release: str) -> bool:
-    """Whether a verify for `release` says nothing about the platform of the operation's target."""
-    if state.operation is None:
-        return False
-    plan, reboot = state.operation.plan, maintenance.job and maintenance.job.reboot
-    if not reboot:
-        return release in plan.replaced_releases
-    if reboot.is_undo or state.operation.result:
-        return False
-    is_kept = plan.keeps_platform and plan.replaced_releases[-1:] == (reboot.release,)
-    return reboot.release in plan.replaced_releases and not is_kept
-
-
-def _complete_maintenance(state: JournalState, maintenance: Maintenance) -> None:
-    start, operation = maintenance.start, state.operation
-    state.job_failures.pop(start.node, None)
-    state.unrestored_nodes.pop(start.node, None)
-    state.recently_removed_nodes.discard(start.node)
-    if maintenance.job or operation is None:
-        return
-    state.completed_releases[start.node, start.role] = operation.plan.target_release
-    operation.soaks.add_change(start)
-    operation.automatic_resume_count = 0
-    if start.runs_guests:
-        operation.completed_hosts.add(start.node)
-        operation.known_blockers[start.node] = start.known_blockers
-        if start.strategy != "reboot":
-            operation.baselines[start.node] = maintenance.baseline

@@ -1,11 +1,13 @@
 """Summarizes each operation in the journal."""
 
 from collections.abc import Iterable
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.analysis import Comparison
+from hitless.orchestrator.model.outstanding import OutstandingItem, list_outstanding
 from hitless.orchestrator.model.plan import Direction
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.replay import apply_entry
@@ -22,6 +24,13 @@ class Span(msgspec.Struct):
 class MaintenanceSpan(Span):
     strategy: str = ""
     result: str = "unfinished"
+
+
+class HostSpan(Span):
+    """A deferral until it is undone, or a local failure until its host has completed."""
+
+    kind: Literal["deferred", "retried"] = "deferred"
+    detail: str = ""
 
 
 class AnalysisResult(msgspec.Struct):
@@ -53,6 +62,25 @@ class Report(msgspec.Struct):
     maintenances: list[MaintenanceSpan] = []
     analyses: list[AnalysisResult] = []
     timing: Timing | None = None
+    host_incidents: list[HostSpan] = []
+    copy_ahead_count: int = 0  # Of hosts, with the dropped ones.
+    dropped_copy_count: int = 0
+    dropped_mib: float = 0
+    operation_id: int = 0
+    actor: str = ""  # Empty if a recovery has adopted the operation.
+    ticket: str = ""
+    comment: str = ""
+    # As of now if `is_latest`, and otherwise when the next operation or a restore replaced it.
+    outstanding: list[OutstandingItem] = []
+    is_latest: bool = False
+
+
+class ReportSelector(NamedTuple):
+    """Selects the upgrades that meet every given condition, and without any the latest one."""
+
+    release: str | None = None
+    ticket: str | None = None
+    selects_all: bool = False
 
 
 def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
@@ -62,11 +90,15 @@ def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
     open_maintenances: dict[str, MaintenanceSpan] = {}
     timers: list[tuple[Report, OperationTimer]] = []
     for entry in entries:
+        is_replaced = isinstance(entry.record, records.OperationStarted | records.JournalRestored)
+        if is_replaced and state.operation:
+            upgrades[-1][-1].outstanding = list_outstanding(state)
         apply_entry(state, entry)
         if timers:
             timers[-1][1].add_entry(entry)
         if isinstance(entry.record, records.OperationStarted):
             _start_report(upgrades, entry.record, entry.time)
+            upgrades[-1][-1].operation_id, upgrades[-1][-1].actor = entry.sequence, entry.actor
             timers.append((upgrades[-1][-1], OperationTimer(entry.record, entry.time)))
         elif not upgrades or upgrades[-1][-1].finished_at is not None:
             continue
@@ -74,23 +106,25 @@ def build_reports(entries: Iterable[records.Entry]) -> list[list[Report]]:
             upgrades[-1][-1].leader_change_count += entry.epoch != epoch
         epoch = entry.epoch
         _add_entry(upgrades[-1][-1], entry, open_maintenances)
+        _update_host_incidents(upgrades[-1][-1].host_incidents, state, entry)
         if state.operation is not None:
             _copy_totals(upgrades[-1][-1], state.operation)
     for report, timer in timers:
         report.timing = timer.summarize()
+    if state.operation:
+        upgrades[-1][-1].outstanding, upgrades[-1][-1].is_latest = list_outstanding(state), True
     return upgrades
 
 
-def select_reports(upgrades: list[list[Report]], release: str | None) -> list[Report]:
-    """Return the reports of every attempt to reach `release`, or else of the latest upgrade."""
-    if release is None:
-        selected = upgrades[-1:]
-    else:
-        selected = [
-            reports
-            for reports in upgrades
-            if any((r.direction, r.target_release) == ("upgrade", release) for r in reports)
-        ]
+def select_reports(upgrades: list[list[Report]], selector: ReportSelector) -> list[Report]:
+    """Return the reports of each selected upgrade, with its replacements and its rollback."""
+
+    def is_selected(reports: list[Report]) -> bool:
+        targets = {item.target_release for item in reports if item.direction == "upgrade"}
+        tickets = {item.ticket for item in reports}
+        return selector.release in {None, *targets} and selector.ticket in {None, *tickets}
+
+    selected = upgrades[-1:] if selector == ReportSelector() else filter(is_selected, upgrades)
     return [report for reports in selected for report in reports]
 
 
@@ -135,6 +169,11 @@ def _add_entry(
         case records.MigrationFinished():
             report.migration_count += record.state == "completed"
             report.aborted_migration_count += record.state == "aborted"
+        case records.CopyAheadStarted():
+            report.copy_ahead_count += 1
+        case records.CopyAheadDropped():
+            report.dropped_copy_count += 1
+            report.dropped_mib += record.copied_mib
         case records.EvidenceRecorded(soak, comparisons):
             if tested := [item for item in comparisons if item.block_count]:
                 shown = [item for item in tested if item.is_harmful] or tested[:1]
@@ -149,6 +188,33 @@ def _add_entry(
             _end_pause(report, entry.time)
 
 
+def _update_host_incidents(
+    spans: list[HostSpan], state: JournalState, entry: records.Entry
+) -> None:
+    """`state` has `entry` already."""
+    retries = state.operation.retries if state.operation else {}
+    match entry.record:
+        case records.OperationStarted():  # A rollback inherits the deferrals.
+            for host in sorted(state.deferred_hosts):
+                loss = state.lost_hosts.get(host)
+                spans.append(HostSpan(host, entry.time, detail=loss.detail if loss else ""))
+        case records.HostDeferred(host, deferred, detail):
+            _end_host_spans(spans, host, "deferred", entry.time)
+            if deferred:
+                spans.append(HostSpan(host, entry.time, detail=detail or f"by {entry.actor}"))
+        case records.RetryScheduled(host):
+            detail = retries[host].blockers[0].detail
+            spans.append(HostSpan(host, entry.time, None, "retried", detail))
+        case records.MaintenanceEnded(host, "completed"):
+            _end_host_spans(spans, host, "retried", entry.time)
+
+
+def _end_host_spans(spans: list[HostSpan], host: str, kind: str, time: float) -> None:
+    for span in spans:
+        if (span.name, span.kind, span.finished_at) == (host, kind, None):
+            span.finished_at = time
+
+
 def _end_pause(report: Report, time: float) -> None:
     if report.pauses and report.pauses[-1].finished_at is None:
         report.pauses[-1].finished_at = time
@@ -156,5 +222,6 @@ def _end_pause(report: Report, time: float) -> None:
 
 def _copy_totals(report: Report, operation: Operation) -> None:
     report.state, report.finished_at = operation.state, operation.finished_at
+    report.ticket, report.comment = operation.ticket, operation.comment
     report.paused_s, report.soak_s = operation.paused_s, operation.soak_s
     report.policy, report.migrated_mib = operation.policy, operation.migrated_mib

@@ -16,6 +16,7 @@ class SoakState:
     canaries: dict[str, set[str]] = dataclasses.field(default_factory=dict)
     soaked_classes: dict[str, set[str]] = dataclasses.field(default_factory=dict)
     start_times: dict[str, float] = dataclasses.field(default_factory=dict)  # By soaking step.
+    attempted_steps: set[str] = dataclasses.field(default_factory=set)  # Their soak has started.
     soaked_steps: set[str] = dataclasses.field(default_factory=set)
     comparisons: tuple[Comparison, ...] = ()  # The latest journaled ones.
     past_values: dict[tuple[str, str], float] = dataclasses.field(default_factory=dict)

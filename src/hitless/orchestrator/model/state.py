@@ -1,11 +1,15 @@
 """The state that the journal describes. `replay` advances it."""
 
 import dataclasses
+import heapq
+from collections.abc import Iterable
 from typing import Literal
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.plan import Plan
+from hitless.orchestrator.model.blackouts import find_next_blackout
+from hitless.orchestrator.model.periods import Interval
+from hitless.orchestrator.model.plan import Plan, Strategy
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.recovery_state import RecoveryState
 from hitless.orchestrator.model.soak_state import SoakState
@@ -17,6 +21,9 @@ Platform = records.Platform
 
 class JournalError(Exception):
     """An entry does not fit the entries before it."""
+
+
+LONGEST_REBOOT_COUNT = 3  # The shortest of them ignores two late hosts.
 
 
 @dataclasses.dataclass
@@ -32,14 +39,41 @@ class Maintenance:
     has_actions: bool = False
     failure: tuple[Blocker, ...] = ()
     harm: tuple[Blocker, ...] = ()  # It only restores the node, because of these.
+    losses: tuple[Blocker, ...] = ()  # Of its latest LossFound.
     is_removed: bool = False  # By `host remove`, since it started.
     is_reversed: bool = False  # It reverts the work of another operation or maintenance.
     # A replaced upgrade left it. It holds its slot, and is admitted again in plan order.
     is_suspended: bool = False
+    is_early: bool = False  # It may drain its host, and then waits for the canaries' soak.
+    is_retried: bool = False  # Its `failure` pauses nothing.
+    is_withdrawn: bool = False  # See NodeWithdrawn.
+    guest_ids: tuple[str, ...] | None = None  # See GuestsListed.
+    is_announced: bool = False  # Its start has a notice, and its end has none yet.
+    has_slot: bool = True  # False from SlotReleased to SlotAcquired.
 
     @property
     def job(self) -> records.JobStarted | None:
         return self.start if isinstance(self.start, records.JobStarted) else None
+
+    def follows_calendar(self, operation: "Operation") -> bool:
+        """A job, a restore and the maintenance of a replaced operation are never delayed."""
+        is_restore = self.failure or self.harm or self.operation_id != operation.operation_id
+        return not is_restore and (
+            operation.policy.is_scheduled or bool(operation.policy.blackouts)
+        )
+
+
+@dataclasses.dataclass
+class HostLoss:
+    time: float
+    detail: str
+
+
+@dataclasses.dataclass
+class Retry:
+    time: float  # Of the host's restore.
+    blockers: tuple[Blocker, ...]
+    is_accepted: bool = False  # The operator has resumed since.
 
 
 @dataclasses.dataclass
@@ -53,9 +87,11 @@ class Operation:
     result: Literal["finalized", "rolled_back"] | None = None
     started_steps: dict[str, float] = dataclasses.field(default_factory=dict)
     finished_steps: dict[str, float] = dataclasses.field(default_factory=dict)
+    completed_parts: set[tuple[str, str]] = dataclasses.field(default_factory=set)  # Node, part.
     completed_hosts: set[str] = dataclasses.field(default_factory=set)
     baselines: dict[str, bytes] = dataclasses.field(default_factory=dict)  # Of completed hosts.
     wave_index: int = 0
+    host_started_at: float = 0  # When the latest host entered maintenance.
     soak_started_at: float | None = None
     soak_s: float = 0  # During which any soak ran, up to `soak_counted_at`.
     soak_counted_at: float = 0
@@ -71,10 +107,30 @@ class Operation:
     migrated_mib: float = 0
     rollback_requested_by: str | None = None  # The command has yet to replace this upgrade.
     previous_operation_id: int = 0
+    ticket: str = ""
+    comment: str = ""
     resume_sequence: int = 0  # Of the operator's latest resume.
     blocker_sequence: int = 0  # Of the latest entry that gave a resume more to accept.
     has_explicit_window: bool = False  # The operator has chosen `window_end`.
+    is_window_closed: bool = False  # From a pause for `window_closing` until the next window.
     is_irreversible: bool = False  # Although no recorded step has ended its rollback.
+    planned_hosts: frozenset[str] = frozenset()
+    # By host: how many changes of hosts in its hardware class have begun before its latest one.
+    change_indexes: dict[str, int] = dataclasses.field(default_factory=dict)
+    change_counts: dict[str, int] = dataclasses.field(default_factory=dict)  # By hardware class.
+    loss_counts: dict[str, int] = dataclasses.field(default_factory=dict)  # By host.
+    retry_counts: dict[str, int] = dataclasses.field(default_factory=dict)  # By host.
+    # By host: its latest local failure, until it completes.
+    retries: dict[str, Retry] = dataclasses.field(default_factory=dict)
+    # By hardware class, in descending order, of the hosts that were never lost.
+    longest_reboots_s: dict[str, list[float]] = dataclasses.field(default_factory=dict)
+    noisy_hosts: set[str] = dataclasses.field(default_factory=set)  # See NoiseFound.
+    # By host: when its notices allow its maintenance to start.
+    notices: dict[str, list[Interval]] = dataclasses.field(default_factory=dict)
+    # By node: why its latest maintenance was withdrawn, until its next one.
+    withdrawals: dict[str, records.NodeWithdrawn] = dataclasses.field(default_factory=dict)
+    rolled_back_hosts: set[str] = dataclasses.field(default_factory=set)  # See HostsRolledBack.
+    allows_restores: bool = False  # That request is later than the operator's pause.
     # The following belong to a rollback.
     is_reordered: bool = False
     # By completed host: the checks that failed before its turn.
@@ -100,6 +156,10 @@ class Operation:
     @property
     def is_analyzed(self) -> bool:
         return self.plan.is_analyzed(self.policy)
+
+    @property
+    def postpones_reboots(self) -> bool:
+        return self.policy.postpone_reboots is True and not self.is_rollback
 
     @property
     def may_finalize(self) -> bool:
@@ -135,7 +195,31 @@ class Operation:
 
     def needs_new_window(self, unix_s: float) -> bool:
         """Whether a resume is refused unless it names a window. The hold needs none."""
-        return self.has_explicit_window and self.window_end <= unix_s and not self.awaits_finalize
+        has_ended = self.has_explicit_window and self.window_end <= unix_s
+        return has_ended and not (self.awaits_finalize or self.find_next_window(unix_s))
+
+    def find_next_window(self, unix_s: float) -> Interval | None:
+        """Return the scheduled window that follows the current or the latest one."""
+        return self.policy.find_window(unix_s, self.window_end)
+
+    def find_calendar_obstacle(self, subjects: Iterable[str], unix_s: float) -> str:
+        """Return why the change of a node in maintenance must not begin at `unix_s`, or ""."""
+        if self.policy.is_scheduled and unix_s >= self.window_end and not self.awaits_finalize:
+            return "no window is open"
+        blackout = find_next_blackout(self.policy, subjects, unix_s)
+        return blackout.describe() if blackout and blackout.interval.start <= unix_s else ""
+
+    @property
+    def window_margin_s(self) -> float:
+        return self.plan.margin_s if self.policy.is_scheduled else 0
+
+    @property
+    def awaits_window(self) -> bool:
+        return self.is_window_closed and self.policy.is_scheduled
+
+    def set_window_end(self, window_end: float, time: float) -> None:
+        self.is_window_closed &= window_end == self.window_end or window_end <= time
+        self.window_end = window_end
 
     def count_soak_time(self, time: float) -> None:
         """Call it before a soak starts or ends. Soaks of different roles overlap."""
@@ -143,10 +227,25 @@ class Operation:
             self.soak_s += time - self.soak_counted_at
         self.soak_counted_at = time
 
+    def get_deferral_limit(self) -> int:
+        return self.policy.get_deferral_limit(len(self.planned_hosts))
+
+    def add_reboot_duration(self, host: str, duration_s: float) -> None:
+        if host not in self.loss_counts:
+            durations_s = self.longest_reboots_s.setdefault(self.soaks.get_class(host), [])
+            durations_s[:] = heapq.nlargest(LONGEST_REBOOT_COUNT, (*durations_s, duration_s))
+
+    def count_change(self, host: str) -> None:
+        if host in self.retries:  # Retries are consecutive, and would look correlated.
+            return
+        hardware_class = self.soaks.get_class(host)
+        self.change_indexes[host] = self.change_counts.get(hardware_class, 0)
+        self.change_counts[hardware_class] = self.change_indexes[host] + 1
+
     def end_pause(self, time: float) -> None:
         if self.pause:
             self.paused_s += time - self.paused_at
-            self.pause = None
+            self.pause, self.is_window_closed = None, False
 
 
 @dataclasses.dataclass
@@ -156,6 +255,8 @@ class JournalState:
     # The following outlive an upgrade that turns into a rollback.
     maintenances: dict[str, Maintenance] = dataclasses.field(default_factory=dict)
     migrations: dict[str, records.MigrationStarted] = dataclasses.field(default_factory=dict)
+    # The waiting hosts whose guests are copied, oldest first, each with its operation's ID.
+    copies_ahead: dict[str, int] = dataclasses.field(default_factory=dict)
     platforms: dict[str, Platform] = dataclasses.field(default_factory=dict)
     # By node: the releases whose install command has started and is not undone, oldest first.
     installed_releases: dict[str, list[str]] = dataclasses.field(default_factory=dict)
@@ -163,7 +264,12 @@ class JournalState:
     completed_releases: dict[tuple[str, str], str] = dataclasses.field(default_factory=dict)
     attempted_steps: set[str] = dataclasses.field(default_factory=set)  # For any of its targets.
     deferred_hosts: set[str] = dataclasses.field(default_factory=set)
+    # Those of `deferred_hosts` that the failure budget has deferred, and will readmit.
+    lost_hosts: dict[str, HostLoss] = dataclasses.field(default_factory=dict)
     removed_nodes: set[str] = dataclasses.field(default_factory=set)  # They may have rejoined.
+    # By node: the release of its latest completed job, until a plan or a maintenance outdates it.
+    job_releases: dict[str, str] = dataclasses.field(default_factory=dict)
+    absent_nodes: set[str] = dataclasses.field(default_factory=set)  # Removed, and not seen since.
     recently_removed_nodes: set[str] = dataclasses.field(default_factory=set)  # In this upgrade.
     # They lacked the target when the upgrade started, and are untouched or rolled back.
     unchanged_nodes: set[str] = dataclasses.field(default_factory=set)
@@ -173,6 +279,8 @@ class JournalState:
     may_have_probes: bool = False  # The driver may have been asked for evidence.
     # The following outlive every operation.
     postponed_hosts: set[str] = dataclasses.field(default_factory=set)  # For the next upgrade.
+    labels: dict[str, dict[str, str]] = dataclasses.field(default_factory=dict)  # By node.
+    label_sequence: int = 0  # Of the latest LabelsChanged.
     source_releases: dict[str, str] = dataclasses.field(default_factory=dict)  # By target.
     replaced_releases: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)
     pending_reboots: dict[str, records.RebootPending] = dataclasses.field(default_factory=dict)
@@ -193,6 +301,16 @@ class JournalState:
     has_stale_driver_state: bool = False  # Until the recovery, or the operation it adopts, ends.
     # While hitless itself is upgraded: the newest journal format that its previous version reads.
     max_format_version: int | None = None
+
+    def is_format_limited(self) -> bool:
+        """Whether the records of format version 3 are excluded."""
+        return self.max_format_version is not None and self.max_format_version < 3
+
+    def get_restore_strategy(self, change: records.MaintenanceStarted) -> Strategy:
+        """Since the host's `change`, a job may have rebooted it, and any guest may have arrived."""
+        if self.platforms.get(change.node) == "new" or change.strategy == "reboot":
+            return "reboot"
+        return "partial_drain" if change.runs_guests else "switch"
 
     def get_unfinished_operation(self) -> Operation | None:
         return self.operation if self.operation and not self.operation.result else None

@@ -5,7 +5,6 @@ import copy
 import dataclasses
 import heapq
 import math
-import statistics
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
@@ -85,6 +84,18 @@ class Timing(msgspec.Struct, frozen=True):
     last_nodes: list[NodeTiming]
 
 
+class Measurement(msgspec.Struct, frozen=True):
+    """What a completed node tells the forecast."""
+
+    node: str
+    role: str
+    strategy: Strategy
+    fixed_s: float  # Without migrations and pauses.
+    migration_s: float
+    copied_mib: float
+    migration_count: int
+
+
 @dataclasses.dataclass
 class _Node:
     """All the maintenances of one node for one role."""
@@ -99,9 +110,12 @@ class _Node:
     end_times: dict[Phase, float] = dataclasses.field(default_factory=dict)
     open_migrations: dict[str, tuple[float, int]] = dataclasses.field(default_factory=dict)
     migrated_mib: int = 0
+    copied_mib: float = 0
+    migration_count: int = 0
     aborted_count: int = 0
     abort_detail: str = ""
     longest_migration: tuple[float, int, str] = (0, 0, "")  # Duration, MiB and destination.
+    held_s: float = 0  # After an early drain, until the canaries had soaked.
     pause_cause: str = ""
     failure: str = ""
 
@@ -121,6 +135,7 @@ class OperationTimer:
         self._durations_s: dict[TimeUse, float] = {"work": 0, "soak": 0, "pause": 0, "hold": 0}
         self._nodes: dict[tuple[str, str], _Node] = {}  # By name and role.
         self._open_nodes: dict[str, _Node] = {}
+        self._lost_nodes: dict[str, _Node] = {}  # In maintenance, and without a slot.
         self._open_host_count = 0
         self._soaks: set[str | int] = set()  # Steps, and the indexes of waves.
         self._pause_cause = ""
@@ -148,6 +163,9 @@ class OperationTimer:
                     node.activity = "switch"
             case records.ActionFinished(name) if node := self._update_node(name):
                 node.activity = "gate" if node.activity in ("switch", "verify") else "wait"
+            case records.MaintenanceResumed(name) if node := self._update_node(name):
+                if node.start.is_early:
+                    node.held_s = sum(node.durations_s.get(p, 0) for p in ("preparation", "wait"))
             case records.NodeFailed(name, blockers) if blockers and name in self._open_nodes:
                 self._open_nodes[name].failure = blockers[0].detail
             case records.MaintenanceEnded(name, result) if node := self._update_node(name):
@@ -156,6 +174,12 @@ class OperationTimer:
                 if node.start.runs_guests:
                     self._open_host_count -= 1
                     self._used_empty_slot_s = self._empty_slot_s or 0
+            case records.SlotReleased(name) if node := self._update_node(name):
+                self._lost_nodes[name] = self._open_nodes.pop(name)
+                self._open_host_count -= 1
+            case records.SlotAcquired(name) if node := self._lost_nodes.pop(name, None):
+                self._open_nodes[name], node.updated_at = node, self._time
+                self._open_host_count += 1
             case records.Paused(blockers):
                 self._update_open_nodes()
                 self._pause_cause = f"{blockers[0].reason} {blockers[0].subject}"
@@ -219,16 +243,8 @@ class OperationTimer:
             ),
         )
 
-    def compute_fixed_durations_s(self) -> dict[tuple[str, Strategy], float]:
-        """Return a maintenance's mean time without migrations and pauses, by role and strategy."""
-        durations_s = collections.defaultdict(list)
-        for node in self._nodes.values():
-            if node.is_completed:
-                variable_s = node.durations_s.get("migration", 0) + node.durations_s.get("pause", 0)
-                durations_s[node.start.role, node.start.strategy].append(
-                    node.duration_s - variable_s
-                )
-        return {key: statistics.fmean(values) for key, values in durations_s.items()}
+    def list_measurements(self) -> tuple[Measurement, ...]:
+        return tuple(_measure_node(node) for node in self._nodes.values() if node.is_completed)
 
     def _advance(self, time: float) -> None:
         """The clock of a new leader may be behind, and no duration is negative."""
@@ -330,6 +346,20 @@ class OperationTimer:
         )
 
 
+def _measure_node(node: _Node) -> Measurement:
+    start, migration_s = node.start, node.durations_s.get("migration", 0)
+    fixed_s = node.duration_s - node.held_s - migration_s - node.durations_s.get("pause", 0)
+    return Measurement(
+        start.node,
+        start.role,
+        start.strategy,
+        fixed_s,
+        migration_s,
+        node.copied_mib,
+        node.migration_count,
+    )
+
+
 def _add_migration(
     node: _Node, record: records.MigrationStarted | records.MigrationFinished, time: float
 ) -> None:
@@ -342,6 +372,8 @@ def _add_migration(
         )
         if record.state == "completed":
             node.migrated_mib += memory_mib
+            node.copied_mib += record.copied_mib or memory_mib
+            node.migration_count += 1
         else:
             node.aborted_count, node.abort_detail = node.aborted_count + 1, record.detail
     if node.activity == "preparation":
@@ -364,6 +396,8 @@ def _list_causes(node: _Node, phase: Phase, median_s: float, median_mib: float) 
         yield f"moved {node.migrated_mib:,} MiB, against a median of {median_mib:,.0f}"
         if duration_s:
             yield f"longest migration: {duration_s:.1f} s for {memory_mib:,} MiB to {destination}"
+    elif node.held_s and phase in ("preparation", "wait"):
+        yield "was drained early, and waited for the canaries' soak"
     elif phase == "wait":
         yield "waited with no migration or action"
     elif phase == "preparation":

@@ -3,127 +3,309 @@
 import bisect
 import collections
 import dataclasses
-import functools
-import heapq
-import itertools
-from collections.abc import Callable, Collection, Mapping, Sequence
+import math
+import statistics
+from collections.abc import Callable, Collection, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER
-from hitless.orchestrator.model.drain_protocol import DrainScope
+from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES
 from hitless.orchestrator.model.parts import get_role_name
-from hitless.orchestrator.model.plan import Forecast, Plan, PlanStep, Strategy
-from hitless.orchestrator.model.policy import MAX_BASELINE_S
-from hitless.orchestrator.planning.drain.destinations import describe_shortage, plan_drain
-from hitless.orchestrator.planning.drain.fleet import Fleet
+from hitless.orchestrator.model.periods import Interval
+from hitless.orchestrator.model.plan import (
+    Forecast,
+    NodePlan,
+    Plan,
+    PlanStep,
+    StageForecast,
+    Strategy,
+    WindowForecast,
+)
+from hitless.orchestrator.model.policy import MAX_BASELINE_S, recommend_deferral_limit
+from hitless.orchestrator.model.timing import Measurement
 from hitless.orchestrator.planning.drain.guests import (
-    estimate_drain_s,
+    MIGRATION_OVERHEAD_S,
     find_guest_blocker,
     list_guests,
 )
 from hitless.orchestrator.planning.drain.links import get_drain_rate
-from hitless.orchestrator.planning.drain.ordering import HostQueue, compute_memory_budget_s
+from hitless.orchestrator.planning.dry_run.admission import Admission, FleetFacts
+from hitless.orchestrator.planning.dry_run.calendar import Calendar, CalendarDryRun, Timetable
+from hitless.orchestrator.planning.dry_run.schedule import (
+    DryRun,
+    DryRunInputs,
+    DryRunResult,
+    perform_dry_run,
+)
+from hitless.orchestrator.planning.schedule import list_ramp_intervals_s, overlaps_next_canaries
+from hitless.orchestrator.planning.unmigratable import find_postponement_cause
 from hitless.placement.model import Host
 
 # Orders of magnitude, measured on the built-in cloud. The backfill overlaps the hosts.
 HOST_SWITCH_S = 0.15
 NODE_SWITCH_S = 0.5
 FIXED_STEPS_S = 1.0
+_DRY_RUN_TIMEOUT_S = 60.0
+_SEARCH_TIMEOUT_S = 2.0  # After it, the durations for further host limits are estimated.
+_MAX_MIGRATION_FACTOR = 10.0  # The planner cancels a migration that is much slower.
 # The time of one maintenance without its migrations, by part of a role and strategy.
 FixedDurations = Mapping[tuple[str, Strategy], float]
 
 
-@dataclasses.dataclass(frozen=True)
-class _Job:
-    host: Host
-    moved_mib: int
-    drain_s: float
-    fixed_s: float
-    needed_mib: int  # Of its pool's spare memory, for as long as it is in maintenance.
-
-
-@dataclasses.dataclass
-class _Schedule:
-    duration_s: float = 0
-    soak_s: float = 0
-    migrated_mib: float = 0
-    peak_host_count: int = 0
-    limiting_pool: str = ""
+class ForecastInputs(msgspec.Struct, frozen=True):
+    plan: Plan
+    hosts: dict[str, Host]
+    soaked_steps: frozenset[str] = frozenset()
+    measurements: tuple[Measurement, ...] = ()  # They replace the expected durations.
+    needs_smallest_limit: bool = True
+    ramp_intervals_s: tuple[float, ...] = ()  # Of an operation that is under way.
+    unix_s: float = 0  # Needed if the policy depends on the calendar.
+    window_end: float | None = None  # Of an operation that is under way.
+    facts: FleetFacts = msgspec.field(default_factory=FleetFacts)
 
 
 def compute_forecast(
-    plan: Plan,
-    hosts: Mapping[str, Host],
-    soaked_steps: Collection[str] = (),
-    measured_s: FixedDurations | None = None,
+    inputs: ForecastInputs, get_elapsed_s: Callable[[], float] = lambda: 0
 ) -> Forecast:
-    """Schedule `plan.nodes` as the planner would, without placing single guests or any churn.
-
-    `measured_s` replaces the expected durations of the nodes that it covers.
-    """
-    fixed_s = {**_list_expected_durations_s(plan), **(measured_s or {})}
-    policy = plan.policy
-    fleet = Fleet(policy.create_reserve_ratio)
-    pending = {node.name for node in plan.nodes}
-    fleet.update({name: _reset_host(host, name in pending) for name, host in hosts.items()})
-    jobs, blockers = _create_jobs(plan, fleet, fixed_s)
-    wave_ends = plan.wave_sizes or (len(jobs),)
-    has_host_soaked = all(f"role:{n.role}" in soaked_steps for n in plan.nodes if n.runs_guests)
-    is_analyzed = plan.is_analyzed(policy)
-    # The canaries' soak is the first wave's, and also follows a wave that is the only one.
-    soak_s = policy.soak_s * max(len(wave_ends) - 1, is_analyzed and not has_host_soaked)
-    step_soaks_s = _compute_step_soaks_s(plan, soaked_steps) if is_analyzed else {}
-    rack_count = len({job.host.rack for job in jobs})
-    rack_limit = policy.max_hosts_in_maintenance_per_rack
-    max_limit = max(min(len(jobs), (rack_limit or len(jobs)) * rack_count), 1)
-
-    @functools.cache
-    def compute_schedule(limit: int) -> _Schedule:
-        schedule = _Scheduler(jobs, fleet, min(limit, max_limit)).run(wave_ends)
-        work_s = _add_other_nodes(plan, fixed_s, schedule.duration_s, {})
-        schedule.duration_s = _add_other_nodes(
-            plan, fixed_s, schedule.duration_s + soak_s, step_soaks_s
-        )
-        schedule.soak_s = round(schedule.duration_s - work_s, 3)
-        return schedule
-
-    def fits_window(limit: int) -> bool:
-        return compute_schedule(limit).duration_s <= policy.window_s
-
-    schedule = compute_schedule(policy.max_hosts_in_maintenance)
-    work_s = sum(job.drain_s + job.fixed_s for job in jobs)
-    min_limit = min(max(int(work_s / max(policy.window_s, 1)), 1), max_limit)
-    return Forecast(
-        duration_s=schedule.duration_s,
-        soak_s=schedule.soak_s,
-        fits_window=schedule.duration_s <= policy.window_s,
-        smallest_host_limit=_find_smallest(fits_window, min_limit, max_limit),
-        effective_host_limit=max(schedule.peak_host_count, 1),
-        migrated_mib=schedule.migrated_mib,
-        blockers=tuple(blockers),
-        limiting_pool=schedule.limiting_pool,
+    """Run the drain planner on a copy of the hosts, without churn or faults."""
+    admission = Admission(inputs.plan, inputs.hosts, inputs.facts)
+    planned_names = {node.name for node in inputs.plan.nodes}
+    selected = list(filter(admission.is_selected, inputs.plan.nodes))
+    selected_names = {node.name for node in selected}
+    blockers, blocked_names = admission.find_blocked_nodes(selected)
+    inputs = replace(inputs, hosts=_reset_hosts(inputs))
+    plan = replace(inputs.plan, nodes=tuple(n for n in selected if n.name not in blocked_names))
+    forecast = _forecast_nodes(replace(inputs, plan=plan), get_elapsed_s)
+    stages = (
+        StageForecast(stage.name, tuple(filter(selected_names.__contains__, stage.hosts)))
+        for stage in (admission.stages if plan.policy.stages else ())
+    )
+    return replace(
+        forecast,
+        blockers=(*forecast.blockers, *blockers),
+        stages=tuple(stage for stage in stages if stage.hosts),
+        unselected_hosts=tuple(sorted(planned_names - selected_names)),
     )
 
 
-def _find_smallest(predicate: Callable[[int], bool], low: int, high: int) -> int | None:
-    """Search upward in growing steps, because the result is usually near `low`."""
-    probe, step = low, 1
-    while not predicate(probe):
-        if probe == high:
-            return None
-        low, probe, step = probe + 1, min(probe + step, high), step * 4
-    return bisect.bisect_left(range(probe), True, low, key=predicate)
+def _reset_hosts(inputs: ForecastInputs) -> dict[str, Host]:
+    pending = {node.name for node in inputs.plan.nodes}
+    return {name: _reset_host(host, name in pending) for name, host in inputs.hosts.items()}
+
+
+def _forecast_nodes(inputs: ForecastInputs, get_elapsed_s: Callable[[], float]) -> Forecast:
+    """The plan has only the nodes that the policy lets change."""
+    inputs, postponements = _postpone_reboots(inputs)
+    plan, policy, soaked_steps = inputs.plan, inputs.plan.policy, inputs.soaked_steps
+    fixed_s = {**_list_expected_durations_s(plan), **_average_fixed_durations_s(inputs)}
+    dry_run, guest_blockers = _build_dry_run(inputs, fixed_s)
+    has_host_soaked = all(f"role:{n.role}" in soaked_steps for n in plan.nodes if n.runs_guests)
+    is_analyzed = plan.is_analyzed(policy)
+    # The canaries' soak is the first wave's, and also follows a wave that is the only one.
+    soak_s = policy.soak_s * max(len(plan.wave_sizes) - 1, is_analyzed and not has_host_soaked)
+    step_soaks_s = _compute_step_soaks_s(plan, soaked_steps) if is_analyzed else {}
+
+    def run_with_limit(limit: int) -> DryRunResult:
+        limited_policy = replace(policy, max_hosts_in_maintenance=limit, blackouts=msgspec.UNSET)
+        limited = dataclasses.replace(dry_run, plan=replace(dry_run.plan, policy=limited_policy))
+        deadline_s = get_elapsed_s() + _DRY_RUN_TIMEOUT_S
+        return perform_dry_run(lambda: DryRun(limited, lambda: get_elapsed_s() > deadline_s))
+
+    def compute_total_s(hosts_s: float) -> float:
+        return _add_other_nodes(plan, fixed_s, hosts_s + soak_s, step_soaks_s)
+
+    result = run_with_limit(policy.max_hosts_in_maintenance)
+    duration_s, smallest_limit = compute_total_s(result.duration_s), None
+    windows, finish_time, window_s = tuple[WindowForecast, ...](), None, policy.window_s
+    if policy.depends_on_calendar:
+        calendar = Calendar(plan, _find_first_window(inputs))
+        if policy.is_scheduled and calendar.windows:
+            window_s = max(item.end - item.start for item in calendar.windows[:7])
+        before_s = _compute_hosts_start_s(plan, fixed_s, step_soaks_s)
+        after_s = max(duration_s - before_s - result.duration_s - dry_run.canary_soak_s, 0)
+        if result.is_extrapolated:
+            finish_time = calendar.add_open_time(inputs.unix_s, duration_s)
+        else:
+            start_time = calendar.add_open_time(inputs.unix_s, before_s)
+            timetable = Timetable(calendar, start_time, inputs.unix_s + (policy.notice_s or 0))
+            windows, finish_time = _forecast_windows(dry_run, timetable, result, after_s)
+    if inputs.needs_smallest_limit:
+        smallest_limit = _find_smallest_limit(
+            {policy.max_hosts_in_maintenance: result},
+            max(len(dry_run.plan.nodes), 1),
+            lambda hosts_s: compute_total_s(hosts_s) <= window_s,
+            run_with_limit,
+            lambda: get_elapsed_s() < _SEARCH_TIMEOUT_S,
+        )
+    return Forecast(
+        duration_s=duration_s,
+        soak_s=round(duration_s - _add_other_nodes(plan, fixed_s, result.duration_s, {}), 3),
+        fits_window=duration_s <= window_s,
+        smallest_host_limit=smallest_limit,
+        recommended_deferral_limit=recommend_deferral_limit(sum(n.runs_guests for n in plan.nodes)),
+        effective_host_limit=max(result.peak_host_count, 1),
+        migrated_mib=result.migrated_mib,
+        blockers=tuple(dict.fromkeys((*result.blockers, *guest_blockers))),
+        limiting_pool=result.limiting_pool,
+        is_extrapolated=result.is_extrapolated,
+        is_constrained=result.is_constrained,
+        postponements=postponements,
+        windows=windows,
+        finish_time=None if finish_time == math.inf else finish_time,
+    )
+
+
+def _find_first_window(inputs: ForecastInputs) -> Interval:
+    """It is empty if no window is open now."""
+    window_end = inputs.window_end or inputs.plan.policy.get_window_end(inputs.unix_s)
+    return Interval(inputs.unix_s, window_end)
+
+
+def _forecast_windows(
+    dry_run: DryRunInputs, timetable: Timetable, unlimited: DryRunResult, after_s: float
+) -> tuple[tuple[WindowForecast, ...], float]:
+    """Repeat the dry run `unlimited` within the calendar. `after_s` follows the last host."""
+    if timetable.start_time == math.inf:
+        return (), math.inf
+    result = perform_dry_run(lambda: CalendarDryRun(dry_run, lambda: False, timetable))
+    calendar, start_times = timetable.calendar, timetable.host_start_times
+    finish_time = calendar.add_open_time(max(timetable.end_time, timetable.start_time), after_s)
+    last_time = max(start_times.values(), default=0)
+    is_blocked = bool(result.blockers and unlimited.blockers)  # The forecast names that cause.
+    if len(start_times) < len(dry_run.plan.nodes) and not is_blocked:
+        finish_time = math.inf
+    windows = tuple(
+        WindowForecast(
+            item.start,
+            item.end,
+            tuple(name for name, time in start_times.items() if item.start <= time < item.end),
+        )
+        for item in calendar.windows
+        if item.start <= (last_time if finish_time == math.inf else finish_time)
+    )
+    return windows, finish_time
+
+
+def _postpone_reboots(inputs: ForecastInputs) -> tuple[ForecastInputs, tuple[Blocker, ...]]:
+    """Apply the policy for the guests that cannot migrate, and return those that it covers."""
+    plan, nodes, postponements = inputs.plan, [], list[Blocker]()
+    if plan.policy.unmigratable_guests != "postpone_reboot":
+        return inputs, ()
+    for node in plan.nodes:
+        host = inputs.hosts.get(node.name) if node.strategy == "reboot" else None
+        blockers = _find_guest_blockers(plan, node, host) if host else []
+        if host and find_postponement_cause(host, {item.subject: item for item in blockers}):
+            postponements += blockers
+            can_switch = all(guest.handoff for guest in host.guests)
+            node = replace(node, strategy="switch" if can_switch else "partial_drain")
+        nodes.append(node)
+    return replace(inputs, plan=replace(plan, nodes=tuple(nodes))), tuple(postponements)
+
+
+def _find_guest_blockers(plan: Plan, node: NodePlan, host: Host) -> list[Blocker]:
+    guests = list_guests(host, scope) if (scope := DRAIN_SCOPES.get(node.strategy)) else []
+    throttle_ratio = plan.policy.max_throttle_ratios.get(host.pool, 0)
+    return [*filter(None, (find_guest_blocker(guest, host, throttle_ratio) for guest in guests))]
+
+
+def _find_smallest_limit(
+    results: dict[int, DryRunResult],
+    max_limit: int,
+    fits_window: Callable[[float], bool],
+    run_with_limit: Callable[[int], DryRunResult],
+    has_time: Callable[[], bool],
+) -> int | None:
+    """Estimate it from the dry runs so far, and check the estimate with another one.
+
+    Spare memory can make a higher limit useless, so one above the policy's is always checked.
+    """
+
+    def is_expected_to_fit(limit: int) -> bool:
+        fitting = [known for known, item in results.items() if fits_window(item.duration_s)]
+        if fitting and limit >= min(fitting):
+            return True
+        if limit <= max(results.keys() - fitting, default=0):
+            return False
+        known = min(results, key=lambda item: abs(item - limit))
+        result = results[known]
+        if result.peak_host_count < min(known, limit):
+            return fits_window(result.duration_s)
+        return fits_window(result.duration_s + result.slot_s * (1 / limit - 1 / known))
+
+    while True:
+        limit = bisect.bisect_left(range(max_limit + 1), True, 1, key=is_expected_to_fit)
+        unchecked = [n for n in (limit, limit - 1) if 1 <= n <= max_limit and n not in results]
+        if not unchecked or not (has_time() or (len(results) == 1 and limit > max(results))):
+            return limit if limit <= max_limit else None
+        results[unchecked[0]] = run_with_limit(unchecked[0])
+
+
+def _average_fixed_durations_s(inputs: ForecastInputs) -> FixedDurations:
+    durations_s = collections.defaultdict(list)
+    for item in inputs.measurements:
+        durations_s[item.role, item.strategy].append(item.fixed_s)
+    return {key: statistics.fmean(values) for key, values in durations_s.items()}
+
+
+def _compute_migration_factor(inputs: ForecastInputs) -> float:
+    """The median host has met little contention, which the dry run adds by itself.
+
+    Four migrations share a link, and so hide three quarters of the engine's overhead.
+    """
+    factors = []
+    for item in inputs.measurements:
+        if item.copied_mib and (host := inputs.hosts.get(item.node)):
+            overhead_s = item.migration_count * (
+                host.migration_overhead_s + MIGRATION_OVERHEAD_S / 4
+            )
+            factors.append(item.migration_s / (item.copied_mib / get_drain_rate(host) + overhead_s))
+    return min(statistics.median(factors or [1]), _MAX_MIGRATION_FACTOR)
+
+
+def _build_dry_run(
+    inputs: ForecastInputs, fixed_s: FixedDurations
+) -> tuple[DryRunInputs, list[Blocker]]:
+    """Leave out the hosts with a guest that cannot move, and return their blockers."""
+    plan, hosts = inputs.plan, inputs.hosts
+    nodes, blockers = [], []
+    for node in plan.nodes:
+        if node.runs_guests and (host := hosts.get(node.name)):
+            found = _find_guest_blockers(plan, node, host)
+            blockers += found
+            nodes += [node] * (not found)
+    # Hosts of one size and pool are usually one model, which takes one time to boot.
+    by_model = collections.defaultdict(list)
+    for item in inputs.measurements:
+        if host := hosts.get(item.node):
+            by_model[item.role, item.strategy, host.pool, host.memory_mib].append(item.fixed_s)
+    model_s = {key: statistics.fmean(values) for key, values in by_model.items()}
+
+    def get_fixed_s(node: NodePlan) -> float:
+        key, host = (node.role, node.strategy), hosts[node.name]
+        return model_s.get((*key, host.pool, host.memory_mib), fixed_s[key])
+
+    durations_s = {node.name: get_fixed_s(node) for node in nodes}
+    factor = _compute_migration_factor(inputs)
+    intervals_s = inputs.ramp_intervals_s or list_ramp_intervals_s(plan, plan.policy)
+    plan = replace(plan, nodes=tuple(nodes))
+    is_soaked = any(f"role:{node.role}" in inputs.soaked_steps for node in nodes)
+    soak_s = plan.policy.soak_s * (plan.is_analyzed(plan.policy) and not is_soaked)
+    dry_run = DryRunInputs(plan, hosts, durations_s, factor, intervals_s, soak_s, inputs.facts)
+    return dry_run, blockers
 
 
 def _reset_host(host: Host, is_pending: bool) -> Host:
-    """Return `host` as the operation's start would find it, without any drain under way."""
-    return msgspec.structs.replace(
+    """Return `host` without any drain, create or delete under way."""
+    guests = tuple(guest for guest in host.guests if guest.running)
+    return replace(
         host,
-        claimed_mib=sum(guest.memory_mib for guest in host.guests),
+        claimed_mib=sum(guest.memory_mib for guest in guests),
         cordons=tuple(owner for owner in host.cordons if owner != UPGRADE_OWNER),
         preferred=not is_pending,
+        guests=guests,
         incoming=(),
     )
 
@@ -135,7 +317,14 @@ def _compute_step_soaks_s(plan: Plan, soaked_steps: Collection[str]) -> dict[str
     # Consecutive expand steps share the soak after the last of them.
     expand_steps = [step for step in plan.steps if step.kind == "expand"]
     followed_names = {name for step in expand_steps for name in step.after}
-    names += (step.name for step in expand_steps if step.name not in followed_names)
+    canary_steps = {f"role:{node.role}" for node in plan.nodes if node.runs_guests}.union(names)
+    shared_names = {name for s in plan.steps if s.name in canary_steps for name in s.after}
+    names += (
+        step.name
+        for step in expand_steps
+        if step.name not in followed_names
+        and not (step.name in shared_names and overlaps_next_canaries(plan, step))
+    )
     durations_s = dict.fromkeys([*names, "activate"], soak_s) | {
         "stage": min(soak_s, MAX_BASELINE_S)
     }
@@ -160,6 +349,22 @@ def _add_other_nodes(
     plan: Plan, fixed_s: FixedDurations, hosts_s: float, step_soaks_s: Mapping[str, float]
 ) -> float:
     """Return the length of the longest path through the plan's steps."""
+    end_times = _compute_end_times(plan, fixed_s, hosts_s, step_soaks_s)
+    return FIXED_STEPS_S + max(end_times.values(), default=hosts_s)
+
+
+def _compute_hosts_start_s(
+    plan: Plan, fixed_s: FixedDurations, step_soaks_s: Mapping[str, float]
+) -> float:
+    end_times = _compute_end_times(plan, fixed_s, 0, step_soaks_s)
+    roles = {node.role for node in plan.nodes if node.runs_guests}
+    steps = (s for s in plan.steps if s.kind == "role" and get_role_name(s.subject) in roles)
+    return min((max((end_times[n] for n in s.after), default=0) for s in steps), default=0)
+
+
+def _compute_end_times(
+    plan: Plan, fixed_s: FixedDurations, hosts_s: float, step_soaks_s: Mapping[str, float]
+) -> dict[str, float]:
     end_times: dict[str, float] = {}
     for step in plan.steps:
         start_time = max((end_times.get(name, 0) for name in step.after), default=0)
@@ -168,7 +373,7 @@ def _add_other_nodes(
             + step_soaks_s.get(step.name, 0)
             + _estimate_step_s(plan, fixed_s, step, hosts_s)
         )
-    return FIXED_STEPS_S + max(end_times.values(), default=hosts_s)
+    return end_times
 
 
 def _estimate_step_s(plan: Plan, fixed_s: FixedDurations, step: PlanStep, hosts_s: float) -> float:
@@ -194,149 +399,3 @@ def _list_expected_durations_s(plan: Plan) -> FixedDurations:
         durations_s[part, "switch"] = durations_s[part, "partial_drain"] = switch_s
         durations_s[part, "reboot"] = switch_s + plan.reboot_duration_s
     return durations_s
-
-
-def _create_jobs(
-    plan: Plan, fleet: Fleet, durations_s: FixedDurations
-) -> tuple[list[_Job], list[Blocker]]:
-    jobs, guest_blockers = [], []
-    shortages: dict[str, tuple[int, Host, DrainScope]] = {}
-    for node in plan.nodes:
-        if not node.runs_guests or (host := fleet.hosts.get(node.name)) is None:
-            continue
-        fixed_s = durations_s[node.role, node.strategy]
-        if node.strategy == "switch":
-            jobs.append(_Job(host, 0, 0, fixed_s, 0))
-            continue
-        is_reboot = node.strategy == "reboot"
-        scope: DrainScope = "all_guests" if is_reboot else "guests_without_handoff"
-        guests = list_guests(host, scope)
-        throttle_ratio = plan.policy.max_throttle_ratios.get(host.pool, 0)
-        found = (find_guest_blocker(item, host, throttle_ratio) for item in guests if item.running)
-        blockers = [blocker for blocker in found if blocker]
-        guest_blockers += blockers
-        moved_mib = sum(guest.memory_mib for guest in guests)
-        needed_mib = moved_mib + (host.memory_mib - host.claimed_mib) * (not host.cordons)
-        if missing_mib := _find_missing_mib(fleet, host, scope, needed_mib):
-            if missing_mib > shortages.get(host.pool, (0,))[0]:
-                shortages[host.pool] = missing_mib, host, scope
-        elif not blockers:
-            jobs.append(_Job(host, moved_mib, estimate_drain_s(host, scope), fixed_s, needed_mib))
-    pool_blockers = [
-        describe_shortage(fleet, host, plan_drain(fleet, host, list_guests(host, scope), {}))
-        for _, host, scope in shortages.values()
-    ]
-    return jobs, pool_blockers + guest_blockers
-
-
-def _get_spare_mib(fleet: Fleet, pool: str) -> int:
-    return fleet.pools[pool].free_mib - fleet.get_reserve_mib(pool)
-
-
-def _find_missing_mib(fleet: Fleet, host: Host, scope: DrainScope, needed_mib: int) -> int:
-    """Return a shortage that no order of hosts avoids. Fragmentation is not one."""
-    if (missing_mib := needed_mib - _get_spare_mib(fleet, host.pool)) > 0:
-        return missing_mib
-    return sum(
-        guest.memory_mib
-        for guest in list_guests(host, scope)
-        if guest.group_id and not fleet.has_free_domain(guest, host)
-    )
-
-
-class _Scheduler:
-    """List scheduling with a host limit, and with each pool's spare memory as a second limit."""
-
-    def __init__(self, jobs: Sequence[_Job], fleet: Fleet, limit: int) -> None:
-        self._limit = limit
-        self._reboot_s = max((job.fixed_s for job in jobs), default=0)
-        self._jobs = {job.host.name: job for job in jobs}
-        self._switch_jobs = [job for job in jobs if not job.needed_mib]
-        self._queue = HostQueue()
-        # By pool: what the hosts in the queue hold, and what earlier drains have added to them.
-        self._queued_mib: dict[str, float] = collections.defaultdict(float)
-        self._added_mib: dict[str, float] = collections.defaultdict(float)
-        for job in jobs:
-            if job.needed_mib:
-                self._queue.put(job.host.name, job.host.pool, job.drain_s)
-                self._queued_mib[job.host.pool] += job.moved_mib
-        self._spare_mib = {name: _get_spare_mib(fleet, name) for name in fleet.pools}
-        self._preferred_mib = {
-            name: float(pool.preferred_free_mib) for name, pool in fleet.pools.items()
-        }
-        self._running: list[tuple[float, str]] = []  # A heap of (end time, host).
-        self._schedule = _Schedule()
-        self._memory_wait_s: dict[str, float] = collections.defaultdict(float)  # By pool.
-
-    def run(self, wave_ends: Sequence[int]) -> _Schedule:
-        for first, last in itertools.pairwise([0, *wave_ends]):
-            for remaining_count in range(min(last, len(self._jobs)) - first, 0, -1):
-                while len(self._running) >= self._limit or not self._start_job(remaining_count):
-                    self._finish_job()
-            while self._running:
-                self._finish_job()
-        return self._schedule
-
-    def _start_job(self, remaining_count: int) -> bool:
-        job = self._switch_jobs.pop() if self._switch_jobs else self._choose_job(remaining_count)
-        if job is None:
-            return False
-        pool, growth = job.host.pool, 1.0
-        if job.moved_mib:
-            added_mib = self._added_mib[pool] * job.moved_mib / self._queued_mib[pool]
-            self._queued_mib[pool] -= job.moved_mib
-            moved_mib, growth = job.moved_mib + added_mib, 1 + added_mib / job.moved_mib
-            moved_once_mib = min(moved_mib, self._preferred_mib[pool])
-            self._preferred_mib[pool] -= moved_once_mib
-            self._added_mib[pool] += moved_mib - moved_once_mib - added_mib
-            self._schedule.migrated_mib += moved_mib
-        self._queue.discard(job.host.name)
-        self._spare_mib[pool] -= job.needed_mib
-        end_time = self._schedule.duration_s + job.drain_s * growth
-        if job.moved_mib and self._spare_mib[pool] < 0:  # An early start.
-            rest_s = job.drain_s * -self._spare_mib[pool] / job.moved_mib
-            end_time = max(end_time, min(self._list_end_times(pool)) + rest_s)
-        heapq.heappush(self._running, (end_time + job.fixed_s, job.host.name))
-        self._schedule.peak_host_count = max(self._schedule.peak_host_count, len(self._running))
-        return True
-
-    def _choose_job(self, remaining_count: int) -> _Job | None:
-        now = self._schedule.duration_s
-        active_counts = collections.Counter(self._jobs[name].host.pool for _, name in self._running)
-        remaining_times_s = [end_time - now for end_time, _ in self._running]
-        time_budget_s = self._queue.compute_time_budget_s(
-            remaining_count, self._limit, remaining_times_s, self._reboot_s
-        )
-        for pool in self._queue.list_pools(active_counts, time_budget_s):
-            memory_budget_s = compute_memory_budget_s(
-                min(self._preferred_mib[pool], self._spare_mib[pool]),
-                get_drain_rate(self._jobs[self._queue.get_shortest_host(pool)].host),
-            )
-            names = self._queue.iterate_hosts(pool, min(time_budget_s, memory_budget_s))
-            jobs = [self._jobs[n] for n in itertools.islice(names, 64 if self._running else None)]
-            spare_mib = self._spare_mib[pool]
-            fitting = [job for job in jobs if job.needed_mib <= spare_mib]
-            if not fitting and self._list_end_times(pool):
-                fitting = [job for job in jobs if job.needed_mib - job.moved_mib < spare_mib]
-            if fitting:
-                return fitting[0]
-        return None
-
-    def _list_end_times(self, pool: str) -> list[float]:
-        jobs = ((end_time, self._jobs[name]) for end_time, name in self._running)
-        return [end_time for end_time, job in jobs if job.host.pool == pool and job.needed_mib]
-
-    def _add_memory_waits(self, duration_s: float) -> None:
-        for pool in self._queue.list_pools(collections.Counter(), 0):
-            if self._jobs[self._queue.get_shortest_host(pool)].needed_mib > self._spare_mib[pool]:
-                self._memory_wait_s[pool] += duration_s
-
-    def _finish_job(self) -> None:
-        end_time, name = heapq.heappop(self._running)
-        job, schedule = self._jobs[name], self._schedule
-        self._add_memory_waits(end_time - schedule.duration_s)
-        is_limiting = self._memory_wait_s[job.host.pool] > end_time / 2
-        schedule.duration_s, schedule.limiting_pool = end_time, job.host.pool if is_limiting else ""
-        self._spare_mib[job.host.pool] += job.needed_mib
-        free_mib = job.host.memory_mib - job.host.claimed_mib
-        self._preferred_mib[job.host.pool] += job.needed_mib or free_mib

@@ -72,6 +72,7 @@ def build_plan(
         skips_reboot=bool(manifest.reboot and not manifest.reboot.reboot),
         replaced_releases=tuple(bundle.manifest.release for bundle in replaced),
         keeps_platform=bool(replaced) and has_same_platform(transition.new, replaced[-1]),
+        single_rack_roles=tuple(r.name for r in manifest.roles if r.one_rack_at_a_time is True),
     )
 
 

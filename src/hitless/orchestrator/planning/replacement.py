@@ -34,6 +34,7 @@ def find_replacement_problems(state: JournalState, transition: Transition) -> It
             yield (
                 f"it has cloud_format_version {new.get_cloud_format()},"
                 f" but release {replaced.release} has {replaced.get_cloud_format()}"
+                f" (nodes run {replaced.release} already, so build the patch on that release)"
             )
         elif replaced.release not in new.upgrades_from:
             yield f"it has no cloud_format_version, and its upgrades_from lacks {replaced.release}"
@@ -42,7 +43,8 @@ def find_replacement_problems(state: JournalState, transition: Transition) -> It
     if nodes := sorted(node for node in changed_nodes if not new.requires_reboot(node)):
         yield (
             f"its reboot.nodes lacks {len(nodes)} nodes, such as {nodes[0]},"
-            " whose drain or reboot has started"
+            " whose drain or reboot has started (keep the table `reboot` and its files, so that"
+            " no reboot is repeated; `apply --postpone-reboots` applies the patch first)"
         )
     yield from _find_schema_problems(state, transition.replaced[-1], transition.new)
 

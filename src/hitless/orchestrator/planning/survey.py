@@ -58,6 +58,8 @@ def find_remaining_nodes(
     platforms: Mapping[str, Platform],
     hosts: Mapping[str, Host],
     pending_reboots: Mapping[str, RebootPending],
+    *,
+    postpones_reboots: bool = False,
 ) -> list[NodePlan]:
     """Return the nodes that differ from the target, each with its strategy."""
     manifest, target = transition.new.manifest, transition.target.manifest
@@ -71,6 +73,8 @@ def find_remaining_nodes(
         guests = hosts[name].guests if name in hosts else ()
         strategy: Strategy
         is_postponed = is_reboot_postponed(transition, pending_reboots.get(name))
+        if postpones_reboots and node.role in guest_roles and target_platform == "new":
+            is_postponed |= platforms.get(name) == "old"
         if not (has_platform or is_postponed) and manifest.requires_reboot(name):
             strategy = "reboot"
         elif is_done:

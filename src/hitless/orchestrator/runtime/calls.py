@@ -38,7 +38,9 @@ async def call_with_retry(
 
 
 async def map_concurrently(
-    function: Callable[[T], Awaitable[R]], items: Collection[T]
+    function: Callable[[T], Awaitable[R]],
+    items: Collection[T],
+    concurrency: int = FLEET_CONCURRENCY,
 ) -> tuple[dict[T, R], dict[T, tuple[Blocker, ...]]]:
     """Return the results, and the blockers of each item whose call raised BlockedError."""
     remaining = iter(items)
@@ -52,7 +54,7 @@ async def map_concurrently(
             except BlockedError as error:
                 blockers[item] = error.blockers
 
-    await run_concurrently(*(process_items() for _ in range(min(FLEET_CONCURRENCY, len(items)))))
+    await run_concurrently(*(process_items() for _ in range(min(concurrency, len(items)))))
     return results, blockers
 
 

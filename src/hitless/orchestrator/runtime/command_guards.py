@@ -67,3 +67,13 @@ def is_pause_observed(operation: Operation, observed: Observed | None) -> bool:
             "the pause has a blocker that appeared after this command began; see `hitless status`"
         )
     return True
+
+
+def require_same_ticket(operation: Operation, ticket: str) -> None:
+    """A repeated command records nothing, so another `ticket` would be lost."""
+    if ticket not in ("", operation.ticket):
+        recorded = f"the ticket {operation.ticket!r}" if operation.ticket else "no ticket"
+        raise RefusedError(
+            f"the {operation.plan.direction} to release {operation.plan.target_release} has"
+            f" started with {recorded}, so it cannot take the ticket {ticket!r}"
+        )

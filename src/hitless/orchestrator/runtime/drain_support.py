@@ -3,14 +3,17 @@
 import asyncio
 import functools
 import itertools
+import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, cast
 
+from hitless.orchestrator.control.early_drains import list_early_hosts
 from hitless.orchestrator.control.limits import get_occupancy
+from hitless.orchestrator.control.retries import list_lossy_hosts
 from hitless.orchestrator.driver import Driver, Move
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.cordons import OPERATOR_OWNER
-from hitless.orchestrator.model.drain_protocol import DrainPlanner
+from hitless.orchestrator.model.drain_protocol import DrainPlanner, DrainRecord, DrainScope
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.runtime.environment import Environment
@@ -32,6 +35,12 @@ class _ShieldedDriver:
 
     async def reserve(self, moves: Sequence[Move], *, cordon: str | None, owner: str) -> bool:
         request = self._driver.reserve(moves, cordon=cordon, owner=owner)
+        return await asyncio.shield(self._requests.spawn(request))
+
+    async def exchange_reservations(
+        self, released_ids: Collection[str], moves: Sequence[Move]
+    ) -> bool:
+        request = self._driver.exchange_reservations(released_ids, moves)
         return await asyncio.shield(self._requests.spawn(request))
 
     async def start_migration(
@@ -56,6 +65,7 @@ class DrainSupport:
         operation: Operation | None,
         owner: str = OPERATOR_OWNER,
         is_halted: Callable[[], bool] = lambda: False,
+        get_waiting_hosts: Callable[[], Mapping[str, DrainScope]] = dict,
     ) -> None:
         self._shielded_driver = _ShieldedDriver(environment.driver)
         self.driver = cast(Driver, self._shielded_driver)
@@ -65,6 +75,7 @@ class DrainSupport:
         self._recorder = environment.recorder
         self._operation = operation
         self._is_halted = is_halted
+        self._get_waiting_hosts = get_waiting_hosts
         time_us = int(self.clock.get_time() * 1e6)
         self._prefix = f"{self.owner}-{self._recorder.epoch}-{time_us:x}"
         self._counter = itertools.count(1)
@@ -84,7 +95,9 @@ class DrainSupport:
     @property
     def hosts_in_maintenance(self) -> Collection[str]:
         maintenances = self._recorder.state.maintenances
-        return {node for node, item in maintenances.items() if item.start.runs_guests}
+        return {
+            node for node, item in maintenances.items() if item.start.runs_guests and item.has_slot
+        }
 
     @property
     def has_active_maintenance(self) -> bool:
@@ -95,12 +108,18 @@ class DrainSupport:
         return self._recorder.state.deferred_hosts
 
     @property
-    def wave_remaining_count(self) -> int:
-        operation = self._operation
-        if operation is None or not operation.plan.wave_sizes:
-            return 1
-        started_count = len(operation.completed_hosts) + len(self.hosts_in_maintenance)
-        return max(1, operation.plan.wave_sizes[operation.wave_index] - started_count)
+    def lossy_hosts(self) -> Collection[str]:
+        return list_lossy_hosts(self._recorder.state)
+
+    @property
+    def early_hosts(self) -> Collection[str]:
+        return list_early_hosts(self._recorder.state)
+
+    @property
+    def remaining_window_s(self) -> float:
+        if self._operation is None or self._operation.awaits_finalize:
+            return math.inf
+        return self._operation.window_end - self._operation.window_margin_s - self.clock.get_time()
 
     @property
     def reboot_duration_s(self) -> float:
@@ -109,6 +128,23 @@ class DrainSupport:
     @property
     def automatic_resume_count(self) -> int:
         return self._operation.automatic_resume_count if self._operation else 0
+
+    @property
+    def copies_ahead(self) -> Mapping[str, int]:
+        return self._recorder.state.copies_ahead
+
+    @property
+    def operation_id(self) -> int:
+        return self._operation.operation_id if self._operation else 0
+
+    @property
+    def waiting_hosts(self) -> Mapping[str, DrainScope]:
+        return self._get_waiting_hosts()
+
+    async def wait_for_copy_ahead(self) -> None:
+        await self._recorder.wait_until(
+            lambda: bool(self._operation and (self.policy.copy_ahead_hosts or self.copies_ahead))
+        )
 
     def create_migration_id(self) -> str:
         return f"{self._prefix}-{next(self._counter)}"
@@ -127,5 +163,5 @@ class DrainSupport:
         """The caller has to fence the driver afterwards."""
         self._shielded_driver.cancel_requests()
 
-    async def record(self, record: records.MigrationStarted | records.MigrationFinished) -> None:
+    async def record(self, record: DrainRecord) -> None:
         await self._recorder.record(record)

@@ -25,6 +25,7 @@ from hitless.orchestrator.control.observations import (
     Outcome,
     RunObservations,
 )
+from hitless.orchestrator.control.waits import review_waits
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.errors import RefusedError
@@ -111,7 +112,10 @@ class Executor:
 
     def _apply_next_decision(self) -> float:
         """Return the monotonic time at which the next decision is due at the latest."""
-        decision = decide(self._recorder.state, self.observed, _get_instant(self.environment))
+        now = _get_instant(self.environment)
+        if self._run:
+            self._run.review_waits(now)
+        decision = decide(self._recorder.state, self.observed, now)
         if decision.record:
             self._recorder.submit(decision.record, decision.actor)
         if self._run:
@@ -188,6 +192,7 @@ class _OperationRun:
         self._tasks: dict[actions.Action[Any], asyncio.Task[None]] = {}
         self._notices: dict[str, records.Notice] = {}  # The latest, by role or step.
         self._is_cancelled = False
+        self._cordon_task = task_group.create_task(self._effects.cordons.run())
 
     def apply_record(self, record: records.Record) -> None:
         self.observed.apply_record(record)
@@ -196,7 +201,12 @@ class _OperationRun:
         elif isinstance(record, records.MaintenanceStarted | records.MaintenanceEnded):
             self._publish_backlogs()
 
+    def review_waits(self, now: Instant) -> None:
+        if review_waits(self.observed, now.unix_s):
+            self._publish_backlogs()
+
     def apply_decision(self, decision: Decision) -> None:
+        self.observed.set_waits(decision.waits)
         if not isinstance(decision.record, records.HostDeferred):  # Other hosts may follow.
             self.observed.failures.clear()
         for action in decision.discarded:
@@ -209,20 +219,16 @@ class _OperationRun:
     def cancel_actions(self) -> list[asyncio.Task[None]]:
         self._is_cancelled = True
         self._effects.drains.cancel_requests()
-        for task in self._tasks.values():
+        tasks = [*self._tasks.values(), self._cordon_task]
+        for task in tasks:
             task.cancel()
-        return list(self._tasks.values())
+        return tasks
 
     def report_failure(self, failure: Failure) -> None:
         """Decide at once, so that the pause shares its commit with the action's own records."""
         if not self._is_cancelled:
             self.observed.record_failure(failure)
             self._apply_next_decision()
-
-    def report_reservation(self, host: str) -> None:
-        if host in self.observed.reserving_hosts:
-            self.observed.reserving_hosts.remove(host)
-            self._recorder.notify_change()
 
     async def _run_action(self, action: actions.Action[Any]) -> None:
         started, value, blockers = _get_instant(self._environment), None, tuple[Blocker, ...]()
@@ -255,7 +261,7 @@ class _OperationRun:
             if backlog.is_open:
                 names = tuple(itertools.islice(backlog.queue, _ANNOUNCED_COUNT))
                 upcoming[backlog.role.name] = upcoming.get(backlog.role.name) or names
-                count = backlog.total_count - backlog.waiting_count - changing_counts[part]
+                count = backlog.total_count - backlog.remaining_count - changing_counts[part]
                 step = f"role:{part}"
                 self._publish_notice(
                     step, records.StepProgress(step, max(count, 0), backlog.total_count)

@@ -5,9 +5,14 @@ from collections.abc import Callable, Collection, Coroutine, Iterable, Sequence
 from typing import Any
 
 from hitless.orchestrator.control.node.effects import CheckName, RunGate
-from hitless.orchestrator.control.node.gate import MIXED_RELEASES_DETAIL, SWITCH_GATE_TIMEOUT_S
+from hitless.orchestrator.control.node.gate import (
+    MIXED_RELEASES_DETAIL,
+    SWITCH_GATE_TIMEOUT_S,
+    names_other_node,
+)
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.state import Maintenance
 from hitless.orchestrator.planning.survey import is_on_release
 from hitless.orchestrator.runtime.calls import call_with_retry
@@ -131,6 +136,7 @@ async def run_gate(
     loop = asyncio.get_running_loop()
     operation = environment.recorder.state.operation
     accepted_blockers = operation.accepted_blockers if operation else ()
+    lost_hosts = environment.recorder.state.lost_hosts  # A guest of `node` may have moved to one.
     deadline = loop.time() + timeout_s
     interval_s = 0.02
 
@@ -149,6 +155,7 @@ async def run_gate(
                 for result in results
                 for item in result
                 if not is_known_failure(item, known_blockers, accepted_blockers)
+                and not (names_other_node(item, node) and get_subject_node(item) in lost_hosts)
             ]
             if blockers:
                 await environment.driver.get_version()  # A failure in an outage is not the node's.

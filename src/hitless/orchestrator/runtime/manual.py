@@ -2,7 +2,9 @@
 
 import collections
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection, Mapping
+
+from msgspec.structs import replace
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.model import records
@@ -11,8 +13,8 @@ from hitless.orchestrator.model.cordons import (
     OPERATOR_OWNER,
 )
 from hitless.orchestrator.model.errors import NotFoundError, RefusedError
+from hitless.orchestrator.model.selectors import check_label, check_selector, parse_selector
 from hitless.orchestrator.model.status import HostState, HostStatus
-from hitless.orchestrator.planning.manifest_checks import find_component_blockers
 from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.command_guards import Observed, require_no_later_opposite
 from hitless.orchestrator.runtime.core import Orchestrator
@@ -21,6 +23,8 @@ from hitless.orchestrator.runtime.jobs.effects import (
     find_node,
     get_node_status,
 )
+from hitless.orchestrator.runtime.postponements import require_components
+from hitless.orchestrator.runtime.selection import list_labels
 from hitless.orchestrator.runtime.survey import list_hosts
 from hitless.protocol.installation import is_hitless_release
 from hitless.protocol.node_api import NodeStatus
@@ -42,7 +46,9 @@ class ManualOperations:
             members[member.node].append(member)
         has_registry = bool(members)  # With one, a host that lacks members confirms nothing.
         statuses, reboots = [], self._recorder.state.pending_reboots
-        for name, host in sorted((await list_hosts(self._environment)).items()):
+        hosts = await list_hosts(self._environment)
+        labels = await list_labels(self._environment, hosts)
+        for name, host in sorted(hosts.items()):
             releases = {member.release for member in members[name]}
             statuses.append(
                 HostStatus(
@@ -58,9 +64,33 @@ class ManualOperations:
                     memory_mib=host.memory_mib,
                     claimed_mib=host.claimed_mib,
                     pending_reboot=reboots[name].release if name in reboots else "",
+                    labels=dict(labels.get(name, {})),
                 )
             )
         return statuses
+
+    async def select_hosts(self, selector: str) -> list[HostStatus]:
+        """Raises RefusedError if `selector` is invalid or matches no host."""
+        hosts = await self.list_hosts()
+        try:
+            check_selector(selector, {host.name: host.labels for host in hosts}, "host")
+        except ValueError as error:
+            raise RefusedError(str(error)) from None
+        return [host for host in hosts if parse_selector(selector).matches(host.labels)]
+
+    async def label_nodes(
+        self, nodes: Collection[str], labels: Mapping[str, str | None], *, actor: str
+    ) -> None:
+        """A value of None removes that label."""
+        try:
+            for key, value in labels.items():
+                check_label(key, value)
+        except ValueError as error:
+            raise RefusedError(str(error)) from None
+        known_nodes = {node.name for node in await self._driver.list_nodes()}
+        if unknown := sorted(set(nodes) - known_nodes):
+            raise NotFoundError(f"no node is named {unknown[0]!r}")
+        await self._recorder.record(records.LabelsChanged(tuple(nodes), dict(labels)), actor)
 
     async def cordon_host(self, host: str, *, actor: str, observed: Observed | None = None) -> None:
         await self._record_host_command("host cordon", host, actor, observed)
@@ -104,9 +134,12 @@ class ManualOperations:
         if not self._environment.get_bundle(release).manifest.requires_reboot(host):
             raise RefusedError(f"release {release} does not reboot {host}")
         if not is_undo:
-            await self._require_components(host, operation.plan.source_release, release)
-        reboot = records.RebootPending(host, release, is_undo)
-        if state.pending_reboots.get(host) != reboot:
+            await require_components(self._environment, host, operation.older_release, release)
+        reboot, known = (
+            records.RebootPending(host, release, is_undo),
+            state.pending_reboots.get(host),
+        )
+        if known is None or replace(known, detail="") != reboot:
             maintenance = state.maintenances.get(host)
             # A rollback may have taken over a maintenance that has not started the undo yet.
             awaits_undo = is_undo and state.platforms.get(host) == "new"
@@ -193,7 +226,7 @@ class ManualOperations:
         if release not in (await self.get_node_status(node)).staged:
             raise RefusedError(f"release {release} is not staged; run `hitless node stage` first")
         if floor != release:
-            await self._require_components(node, floor, release)
+            await require_components(self._environment, node, floor, release)
         if node not in self._baselines:
             self._baselines[node] = await self._driver.record_baseline(node)
         await self._jobs.run_request("switch", node, release, actor=actor)
@@ -218,15 +251,9 @@ class ManualOperations:
             await self._recorder.record(record, actor)
             raise
 
-    async def _require_components(self, name: str, old_release: str, new_release: str) -> None:
-        """The preflight does not cover a switch in place that the operator asks for."""
-        node, _ = await find_node(self._environment, name)
-        old, new = (self._environment.get_bundle(r).manifest for r in (old_release, new_release))
-        if blockers := find_component_blockers(old, new, [node], is_in_place=True):
-            raise BlockedError(*blockers)
-
     async def _set_deferred(self, host: str, deferred: bool, actor: str) -> None:
-        if deferred != (host in self._recorder.state.deferred_hosts):
+        state = self._recorder.state  # An operator's deferral replaces the budget's.
+        if deferred != (host in state.deferred_hosts) or host in state.lost_hosts:
             self._recorder.submit(records.HostDeferred(host, deferred), actor)
         await self._recorder.commit()
 

@@ -5,6 +5,7 @@ import functools
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from hitless.orchestrator.control.failure_budget import may_defer_early
 from hitless.orchestrator.control.node.effects import ApplyAction
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
@@ -17,6 +18,7 @@ from hitless.orchestrator.runtime.preflight import check_nodes
 from hitless.protocol.node_api import NodeRefusedError, StepOutcome
 
 T = TypeVar("T")
+_CALENDAR_INTERVAL_S = 5.0
 _PREPARE_REBOOT_TIMEOUT_S = 25.0  # Covers a database standby that is catching up.
 
 
@@ -26,6 +28,7 @@ class NodeActions:
     ) -> None:
         self._nodes = environment.nodes
         self._driver = environment.driver
+        self._clock = environment.clock
         self._recorder = environment.recorder
         self._server_checks = environment.server_checks
         self._transition = transition
@@ -126,6 +129,9 @@ class NodeActions:
         if reboot and not reboot.reboot:
             return StepOutcome("succeeded", detail="the release has no reboot command")
         while (outcome := await self._wait_for_boot(intent, nodes.observe)).state == "unknown":
+            if self._is_reboot_barred():
+                await asyncio.sleep(_CALENDAR_INTERVAL_S)
+                continue
             await self.prepare_reboot()
             try:
                 await nodes.reboot(
@@ -136,6 +142,14 @@ class NodeActions:
             except ConnectionError:
                 await asyncio.sleep(0.1)  # The reboot itself may have closed the connection.
         return outcome
+
+    def _is_reboot_barred(self) -> bool:
+        """The node may have been unreachable since its install, which it now keeps unbooted."""
+        if (operation := self._recorder.state.operation) is None:
+            return False
+        return self._maintenance.follows_calendar(operation) and bool(
+            operation.find_calendar_obstacle([self._node], self._clock.get_time())
+        )
 
     async def prepare_reboot(self) -> None:
         # Hours may have passed since the preflight, and a node cannot rejoin without these.
@@ -178,6 +192,10 @@ class NodeActions:
             except ConnectionError as error:
                 detail = f"did not return within {timeout_s:g} s of its reboot: {error}"
                 blocker = Blocker("member_unreachable", node, detail)
+                reboot_s, state = loop.time() - started_at, self._recorder.state
+                if not self._maintenance.job and may_defer_early(state, node, reboot_s):
+                    detail = f"did not return within {reboot_s:.0f} s, so its reboot is overdue"
+                    raise BlockedError(Blocker("member_unreachable", node, detail)) from None
             elapsed_s = loop.time() - started_at
             if elapsed_s > timeout_s:
                 # The action stays pending and the node cordoned, since it may still reboot.

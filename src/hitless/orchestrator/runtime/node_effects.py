@@ -12,6 +12,7 @@ from hitless.orchestrator.model.state import Maintenance
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.runtime import gates
 from hitless.orchestrator.runtime.calls import call_with_retry
+from hitless.orchestrator.runtime.cordon_exchange import CordonExchange
 from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs.drain import empty_host
@@ -26,9 +27,6 @@ class Reporter(Protocol):
 
     def report_failure(self, failure: Failure) -> None: ...
 
-    def report_reservation(self, host: str) -> None:
-        """The drain of `host` has reserved its destinations, or has failed to."""
-
 
 class NodeEffects:
     def __init__(
@@ -38,6 +36,7 @@ class NodeEffects:
         maintenance: Maintenance,
         drains: DrainSupport | None,
         reporter: Reporter | None,
+        cordon_exchange: CordonExchange | None,
     ) -> None:
         self._environment = environment
         self._recorder = environment.recorder
@@ -47,6 +46,7 @@ class NodeEffects:
         self._actions = NodeActions(environment, transition, maintenance)
         self._drains = drains
         self._reporter = reporter
+        self._cordons = cordon_exchange if maintenance.start.runs_guests else None
 
     @property
     def is_unsent(self) -> bool:
@@ -68,6 +68,10 @@ class NodeEffects:
                 recorder.submit(record)
             case effects.SubmitIntent(action, release):
                 self._actions.submit_intent(action, release)
+            case effects.Cordon(cordons.UPGRADE_OWNER) if exchange := self._cordons:
+                return await call(lambda: exchange.cordon_host(node))
+            case effects.ReleaseCordon(preferred) if self._cordons:
+                self._cordons.release_host(node, preferred)
             case effects.Cordon(owner):
                 return await call(lambda: driver.cordon(node, owner))
             case effects.Uncordon(owner, preferred):
@@ -135,16 +139,29 @@ class NodeEffects:
             raise TypeError(f"{effect} is no effect of a job")
         match effect:
             case effects.Reserve(scope):
-                try:
-                    return await self._call(lambda: drains.planner.reserve(node, scope))
-                finally:
-                    reporter.report_reservation(node)
+                if self._cordons:
+                    await self._call(self._cordons.flush_releases)
+                return await self._call(lambda: drains.planner.reserve(node, scope))
             case effects.ReleaseReservations():
                 await self._call(lambda: drains.planner.release(node))
+            case effects.FindCalendarObstacle():
+                environment = self._environment
+                guests = (
+                    await list_guests(environment, node)
+                    if self._maintenance.start.runs_guests
+                    else ()
+                )
+                subjects = (node, *(guest.guest_id for guest in guests))
+                return operation.find_calendar_obstacle(subjects, environment.clock.get_time())
+            case effects.WaitForAdmission():
+                await recorder.wait_until(lambda: not self._maintenance.is_early)
             case effects.WaitForDeactivation():
                 await recorder.wait_until(lambda: "deactivate" in operation.finished_steps)
             case effects.Report(blockers, needs_operator):
                 reporter.report_failure(Failure(blockers, needs_operator))
+            case effects.FailLocally(blockers):
+                recorder.submit(records.NodeFailed(node, blockers))
+                recorder.submit(records.RetryScheduled(node))
             case effects.Fail(blockers, is_restorable):
                 if is_restorable:
                     recorder.submit(records.NodeFailed(node, blockers))

@@ -10,17 +10,18 @@ from hitless.orchestrator.control.node.machine import decide_node
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.transition import Transition
+from hitless.orchestrator.runtime.cordon_exchange import CordonExchange
 from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.node_effects import NodeEffects, Reporter
 from hitless.rpc.tasks import run_concurrently
 
 # These records can change the goal of every node. Any other concerns the node that it names.
-_FLEET_RECORDS = (records.HarmFound, records.Resumed)
+_FLEET_RECORDS = (records.HarmFound, records.Paused, records.Resumed)
 
 
 class NodeRunner:
-    """A job has no `drains` and no `reporter`."""
+    """A job has no `drains`, `reporter` or `cordons`."""
 
     def __init__(
         self,
@@ -29,13 +30,18 @@ class NodeRunner:
         node: str,
         drains: DrainSupport | None = None,
         reporter: Reporter | None = None,
+        cordons: CordonExchange | None = None,
     ) -> None:
         self._recorder = environment.recorder
         self._state = environment.recorder.state
         self._maintenance = self._state.maintenances[node]
         self._transition = transition
         self._has_hooks = environment.hooks is not None
-        self._effects = NodeEffects(environment, transition, self._maintenance, drains, reporter)
+        cordons = cordons if cordons and cordons.is_enabled else None
+        self._has_cordon_exchange = cordons is not None
+        self._effects = NodeEffects(
+            environment, transition, self._maintenance, drains, reporter, cordons
+        )
         self._goal = derive_goal(self._state, self._maintenance)
         self._cancel_scope: asyncio.Timeout | None = None  # Of an interruptible effect.
 
@@ -65,7 +71,8 @@ class NodeRunner:
                     attempt = self._create_attempt(is_adopted=True)
 
     def _create_attempt(self, *, is_adopted: bool) -> Attempt:
-        return Attempt(is_adopted, self._effects.is_unsent, self._has_hooks)
+        is_unsent = self._effects.is_unsent
+        return Attempt(is_adopted, is_unsent, self._has_hooks, self._has_cordon_exchange)
 
     def _check_goal(self, record: records.Record) -> None:
         scope, node = self._cancel_scope, self._maintenance.start.node

@@ -24,6 +24,9 @@ from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import NodeStatus
 from hitless.rpc.tasks import run_concurrently
 
+# A node verifies, syncs and extracts for 100 ms or more. The client limits the bytes in flight.
+_STAGE_CONCURRENCY = 128
+
 
 async def survey_nodes(
     environment: Environment, role: str | None = None, node_retry_s: float = NODE_RETRY_S
@@ -100,7 +103,7 @@ async def stage_bundle(
     unstaged = [status.name for status in statuses if status.staged.get(release) != bundle.digest]
     with_successors = [status.name for status in statuses if has_other_successors(status, release)]
     results = await run_concurrently(
-        map_concurrently(stage_node, unstaged),
+        map_concurrently(stage_node, unstaged, _STAGE_CONCURRENCY),
         map_concurrently(discard_successors, with_successors),
     )
     return [blocker for _, blockers in results for blocker in flatten_blockers(blockers)]

@@ -9,7 +9,7 @@ from starlette.responses import StreamingResponse
 from hitless.orchestrator.model.records import Entry, Event, Heartbeat
 from hitless.protocol.escaping import encode_json
 from hitless.rpc.tasks import wait_for_event
-from hitless.server.api.routing import Call
+from hitless.server.api.routing import Call, RequestError
 
 _HEARTBEAT_INTERVAL_S = 1.0
 _MAX_BUFFERED_EVENT_COUNT = 20_000  # A slower client is disconnected, and resumes by sequence.
@@ -37,7 +37,7 @@ async def _generate_lines(call: Call, sequence: int) -> AsyncIterator[bytes]:
 
     unsubscribe = orchestrator.subscribe(buffer_event)
     try:
-        with contextlib.suppress(ConnectionError):
+        with contextlib.suppress(ConnectionError, RequestError):
             while page := await call.leadership.store.read_page(sequence):
                 sequence = page[-1].sequence
                 yield _encode_lines(page)
@@ -45,6 +45,7 @@ async def _generate_lines(call: Call, sequence: int) -> AsyncIterator[bytes]:
                 call.leadership.get_term() is call.term
                 and len(buffered) < _MAX_BUFFERED_EVENT_COUNT
             ):
+                call.get_user()  # The stream ends with its token.
                 events = [e for e in buffered if not isinstance(e, Entry) or e.sequence > sequence]
                 buffered.clear()
                 has_events.clear()

@@ -1,23 +1,56 @@
 """The routes for single hosts, members and nodes."""
 
+import msgspec
+
 from hitless.orchestrator.driver import Member
+from hitless.orchestrator.model.errors import RefusedError
+from hitless.orchestrator.model.selectors import SelectorText
 from hitless.orchestrator.model.status import HostStatus
+from hitless.orchestrator.runtime import host_rollback
 from hitless.orchestrator.runtime.survey import list_hosts as list_inventory
 from hitless.placement.model import Host
 from hitless.protocol.installation import InstallationStatus
-from hitless.protocol.node_api import NodeStatus
+from hitless.protocol.logs import DEFAULT_LINE_COUNT, LOGS_QUERY, LineCount, LogReply, LogRequest
+from hitless.protocol.node_api import NodeRefusedError, NodeStatus
+from hitless.protocol.usage import NODE_AGENT
 from hitless.server.api.messages import (
     CheckReply,
+    HostsRequest,
+    LabelsRequest,
     ReleaseRequest,
     RemoveHostReply,
     RemoveHostRequest,
+    Text,
 )
 from hitless.server.api.routing import Call, Endpoint
 
 
 async def list_hosts(call: Call) -> list[HostStatus]:
-    """Every host, with its state in the operation."""
+    """Every host, or those that match `selector`, with its labels and its state."""
+    if selector := call.get_query_parameter("selector", SelectorText, ""):
+        return await call.term.manual.select_hosts(selector)
     return await call.term.manual.list_hosts()
+
+
+async def label_nodes(call: Call) -> None:
+    """Set or remove labels. A running operation follows them at once."""
+    await call.term.manual.label_nodes(call.body.nodes, call.body.labels, actor=call.actor)
+
+
+async def roll_back_hosts(call: Call) -> None:
+    """Have the upgrade restore the hosts, each with its reboot and gate, and then skip them."""
+    environment = call.term.orchestrator.environment
+    await host_rollback.roll_back_hosts(
+        environment, call.body.hosts, is_undo=False, actor=call.actor
+    )
+
+
+async def undo_host_rollback(call: Call) -> None:
+    """Let the upgrade change the hosts again."""
+    environment = call.term.orchestrator.environment
+    await host_rollback.roll_back_hosts(
+        environment, call.body.hosts, is_undo=True, actor=call.actor
+    )
 
 
 async def get_inventory(call: Call) -> list[Host]:
@@ -110,6 +143,21 @@ async def get_installation(call: Call) -> InstallationStatus:
     return await call.term.nodes.get_installation(node)
 
 
+async def read_node_log(call: Call) -> LogReply:
+    """The last `lines` of the node agent's log, or of that of the `component`'s systemd unit."""
+    request = LogRequest(
+        call.get_query_parameter("lines", LineCount, DEFAULT_LINE_COUNT),
+        call.get_query_parameter("component", Text, ""),
+    )
+    await call.term.manual.get_node_status(node := call.get_path_parameter("node"))
+    argument = msgspec.msgpack.encode(request)
+    try:
+        reply = await call.term.nodes.query(node, NODE_AGENT, LOGS_QUERY, argument)
+    except NodeRefusedError as error:
+        raise RefusedError(str(error)) from None
+    return msgspec.msgpack.decode(reply, type=LogReply)
+
+
 async def stage_node(call: Call) -> NodeStatus:
     """Copy a bundle to the node."""
     node = call.get_path_parameter("node")
@@ -135,6 +183,9 @@ async def check_node(call: Call) -> CheckReply:
 ENDPOINTS = (
     Endpoint("GET", "/v1/hosts", "viewer", list_hosts, list[HostStatus]),
     Endpoint("GET", "/v1/inventory", "viewer", get_inventory, list[Host]),
+    Endpoint("POST", "/v1/labels", "operator", label_nodes, dict, LabelsRequest),
+    Endpoint("POST", "/v1/rollback/hosts", "operator", roll_back_hosts, dict, HostsRequest),
+    Endpoint("POST", "/v1/rollback/hosts/undo", "operator", undo_host_rollback, dict, HostsRequest),
     Endpoint("POST", "/v1/rebalance", "operator", rebalance_hosts),
     Endpoint("POST", "/v1/hosts/{host}/cordon", "operator", cordon_host),
     Endpoint("POST", "/v1/hosts/{host}/uncordon", "operator", uncordon_host),
@@ -158,6 +209,7 @@ ENDPOINTS = (
     Endpoint(
         "GET", "/v1/nodes/{node}/installation", "viewer", get_installation, InstallationStatus
     ),
+    Endpoint("GET", "/v1/nodes/{node}/logs", "oncall", read_node_log, LogReply),
     Endpoint("POST", "/v1/nodes/{node}/stage", "operator", stage_node, NodeStatus, ReleaseRequest),
     Endpoint(
         "POST", "/v1/nodes/{node}/switch", "operator", switch_node, NodeStatus, ReleaseRequest

@@ -9,8 +9,9 @@ from typing import Any
 
 import msgspec
 
+from hitless.protocol.logs import LineCount
 from hitless.protocol.openapi import Document, DocumentBuilder
-from hitless.server.api.messages import ErrorReply
+from hitless.server.api.messages import ErrorReply, Text
 from hitless.server.api.routing import STATUS_CODES, Endpoint, PathName, SequenceNumber
 
 _MEDIA_TYPES = {"/v1/events": "application/x-ndjson", "/metrics": "text/plain"}
@@ -31,8 +32,12 @@ def _describe_endpoint(endpoint: Endpoint, builder: DocumentBuilder) -> Document
     ]
     if endpoint.path in _PAGED_PATHS:
         parameters.append(("query", "after", SequenceNumber))
+    if endpoint.path in ("/v1/hosts", "/v1/dashboard/hosts"):
+        parameters.append(("query", "selector", Text))
     if endpoint.path == "/v1/report":
-        parameters.append(("query", "to", str))
+        parameters += [("query", "to", str), ("query", "ticket", str), ("query", "all", bool)]
+    if endpoint.path.endswith("/nodes/{node}/logs"):
+        parameters += [("query", "lines", LineCount), ("query", "component", Text)]
     if endpoint.request_type is bytes:
         parameters.append(("query", "replace", bool))
     media_type = _MEDIA_TYPES.get(endpoint.path, "application/json")

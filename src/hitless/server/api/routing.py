@@ -3,11 +3,10 @@
 import asyncio
 import collections
 import dataclasses
-import hashlib
-import hmac
 import tempfile
+import time
 from collections.abc import Callable, Coroutine
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import msgspec
 import structlog
@@ -28,8 +27,9 @@ from hitless.protocol.node_api import StaleEpochError
 from hitless.rpc.http_server import extend_request_timeout
 from hitless.rpc.rate_limit import RateLimiter
 from hitless.server.api.messages import MAX_TEXT_LENGTH, OBSERVED_HEADER, ErrorCode, ErrorReply
-from hitless.server.config import User
+from hitless.server.config import Role, User
 from hitless.server.leadership.leader import Leadership, Term
+from hitless.server.users import UserStore
 
 MAX_BODY_BYTES = 1 << 20
 UPLOAD_IDLE_TIMEOUT_S = 60.0
@@ -66,11 +66,21 @@ class Call:
     actor: str
     body: Any  # Of the endpoint's `request_type`.
 
+    def get_user(self) -> User:
+        """Raises RequestError once the token has expired or is revoked."""
+        return authenticate(self.request, self.leadership.users)
+
+    def require_operator(self, action: str) -> None:
+        _require_role(self.get_user(), "operator", action)
+
+    def get_query_parameter(self, name: str, value_type: Any, default: object) -> Any:
+        return _convert(name, self.request.query_params.get(name, str(default)), value_type)
+
     def get_path_parameter(self, name: str) -> str:
         return str(_convert(name, self.request.path_params[name], PathName))
 
     def get_flag(self, name: str) -> bool:
-        return bool(_convert(name, self.request.query_params.get(name, "false"), bool))
+        return bool(self.get_query_parameter(name, bool, "false"))
 
     def get_observed(self) -> Observed | None:
         if (text := self.request.headers.get(OBSERVED_HEADER)) is None:
@@ -79,14 +89,14 @@ class Call:
         return Observed(*(_convert(OBSERVED_HEADER, item, SequenceNumber) for item in numbers))
 
     def get_after_sequence(self) -> int:
-        return int(_convert("after", self.request.query_params.get("after", "0"), SequenceNumber))
+        return int(self.get_query_parameter("after", SequenceNumber, 0))
 
 
 @dataclasses.dataclass(frozen=True)
 class Endpoint:
     method: str
     path: str
-    role: Literal["viewer", "operator"]
+    role: Role
     # Returns a Response, a value of `reply_type`, or None for an empty object.
     handler: Callable[[Call], Coroutine[Any, Any, object]]
     reply_type: Any = dict
@@ -98,13 +108,13 @@ class Endpoint:
     @property
     def reads_bundles(self) -> bool:
         fields = getattr(self.request_type, "__struct_fields__", ())
-        return "release" in fields or self.path in ("/v1/releases", "/v1/uploads")
+        return "release" in fields or self.path.endswith(("/releases", "/uploads"))
 
 
 class ConcurrencyLimiter:
     """Keeps one user's requests in progress from occupying every connection of the server."""
 
-    def __init__(self, application: ASGIApp, users: tuple[User, ...]) -> None:
+    def __init__(self, application: ASGIApp, users: UserStore) -> None:
         self._application = application
         self._users = users
         self._request_counts: collections.Counter[str] = collections.Counter()
@@ -162,14 +172,21 @@ def create_error_response(
     return Response(content, status_code, headers.get(status_code), "application/json")
 
 
-def authenticate(request: Request, users: tuple[User, ...]) -> User:
+def authenticate(request: Request, users: UserStore) -> User:
     scheme, _, token = request.headers.get("authorization", "").partition(" ")
-    digest = hashlib.sha256(token.strip().encode()).hexdigest().encode()
+    message = "the Authorization header has no valid bearer token"
     if scheme.lower() == "bearer" and token.strip():
-        for user in users:
-            if hmac.compare_digest(digest, user.token_sha256.lower().encode()):
+        for user in users.find_users(token.strip()):
+            if user.expires_at is None or time.time() < user.expires_at.timestamp():
                 return user
-    raise RequestError("unauthenticated", "the Authorization header has no valid bearer token")
+            message = f"the token of {user.name} expired at {user.expires_at.isoformat()}"
+    raise RequestError("unauthenticated", message)
+
+
+def _require_role(user: User, role: Role, action: str = "this") -> None:
+    if not user.has_role(role):
+        message = f"{user.name} has the role {user.role}; {action} needs the role {role}"
+        raise RequestError("forbidden", message)
 
 
 async def _call_endpoint(
@@ -177,17 +194,16 @@ async def _call_endpoint(
 ) -> object:
     user = None
     try:
-        user = authenticate(request, leadership.config.users)
+        user = authenticate(request, leadership.users)
         if not limiter.admit(user.name):
             raise RequestError("rate_limited", f"{user.name} exceeds {REQUESTS_PER_S:g} requests/s")
     except RequestError as error:
-        if endpoint.role == "operator" and _refusal_limiter.admit(error.code):
+        if endpoint.role != "viewer" and _refusal_limiter.admit(error.code):
             _log_command(request, user, refusal=error.code)
         raise
-    if endpoint.role == "operator":  # The journal has only the commands that were accepted.
+    if endpoint.role != "viewer":  # The journal has only the commands that were accepted.
         _log_command(request, user)
-    if endpoint.role == "operator" and user.role != "operator":
-        raise RequestError("forbidden", f"{user.name} is a {user.role}; this needs an operator")
+    _require_role(user, endpoint.role)
     body = await _read_body(request, endpoint.request_type) if endpoint.request_type else None
     if (term := leadership.get_term()) is None:
         if endpoint.follower_handler is not None:

@@ -8,7 +8,7 @@ from hitless.orchestrator.model.analysis import Recording
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.records import Entry, Event
-from hitless.orchestrator.model.report import Report, build_reports, select_reports
+from hitless.orchestrator.model.report import Report, ReportSelector, build_reports, select_reports
 from hitless.orchestrator.model.status import Status
 from hitless.server.api.events import stream_events
 from hitless.server.api.messages import (
@@ -22,6 +22,7 @@ from hitless.server.api.messages import (
     RollbackRequest,
 )
 from hitless.server.api.routing import Call, Endpoint
+from hitless.server.leadership.leader import Leadership
 
 _VERSION_TIMEOUT_S = 0.5
 _COMMIT_TIMEOUT_S = 5.0
@@ -62,12 +63,17 @@ async def get_history(call: Call) -> list[Entry]:
 
 
 async def get_report(call: Call) -> list[Report]:
-    """The latest upgrade and its rollback, or every attempt to reach the release `to`."""
+    """The latest upgrade and its rollback, or every attempt that the parameters select."""
+    query = call.request.query_params
+    selector = ReportSelector(query.get("to"), query.get("ticket"), call.get_flag("all"))
+    return await load_reports(call.leadership, selector)
+
+
+async def load_reports(leadership: Leadership, selector: ReportSelector) -> list[Report]:
     entries: list[Entry] = []
-    while page := await call.leadership.store.read_page(entries[-1].sequence if entries else 0):
+    while page := await leadership.store.read_page(entries[-1].sequence if entries else 0):
         entries += page
-    upgrades = await asyncio.to_thread(build_reports, entries)
-    return select_reports(upgrades, call.request.query_params.get("to"))
+    return select_reports(await asyncio.to_thread(build_reports, entries), selector)
 
 
 async def get_recording(call: Call) -> Recording:
@@ -109,6 +115,8 @@ async def apply_upgrade(call: Call) -> Status:
         body.policy,
         actor=call.actor,
         fingerprint=body.fingerprint,
+        ticket=body.ticket or "",
+        comment=body.comment or "",
         observed=call.get_observed(),
     )
     return await get_status(call)
@@ -118,7 +126,12 @@ async def roll_back(call: Call) -> Status:
     """Start a rollback."""
     body: RollbackRequest = call.body
     await call.term.orchestrator.roll_back(
-        body.policy, actor=call.actor, fingerprint=body.fingerprint, observed=call.get_observed()
+        body.policy,
+        actor=call.actor,
+        fingerprint=body.fingerprint,
+        ticket=body.ticket or "",
+        comment=body.comment or "",
+        observed=call.get_observed(),
     )
     return await get_status(call)
 
@@ -131,8 +144,10 @@ async def pause_operation(call: Call) -> Status:
 
 async def resume_operation(call: Call) -> Status:
     """End the pause. A window that the operator has chosen keeps its end."""
+    if changes := call.body.get_changes():
+        call.require_operator(f"a change of {', '.join(changes)}")
     await call.term.orchestrator.resume(
-        actor=call.actor, changes=call.body.get_changes(), observed=call.get_observed()
+        actor=call.actor, changes=changes, observed=call.get_observed()
     )
     return await get_status(call)
 
@@ -164,8 +179,8 @@ ENDPOINTS = (
     Endpoint("POST", "/v1/stage", "operator", stage_release, dict, ReleaseRequest),
     Endpoint("POST", "/v1/apply", "operator", apply_upgrade, Status, ApplyRequest),
     Endpoint("POST", "/v1/rollback", "operator", roll_back, Status, RollbackRequest),
-    Endpoint("POST", "/v1/pause", "operator", pause_operation, Status, PauseRequest),
-    Endpoint("POST", "/v1/resume", "operator", resume_operation, Status, PolicyChange),
+    Endpoint("POST", "/v1/pause", "oncall", pause_operation, Status, PauseRequest),
+    Endpoint("POST", "/v1/resume", "oncall", resume_operation, Status, PolicyChange),
     Endpoint("PATCH", "/v1/policy", "operator", change_policy, Status, PolicyChange),
     Endpoint("POST", "/v1/finalize", "operator", finalize_upgrade, Status),
 )

@@ -1,7 +1,6 @@
 """All that the page shows. An open page outlives a server's upgrade, so fields are only added."""
 
 from collections.abc import Iterator
-from typing import Literal
 
 import msgspec
 
@@ -12,10 +11,11 @@ from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.model.status import HostState, HostStatus, Status
 from hitless.orchestrator.model.timing import Timing
 from hitless.protocol.installation import is_hitless_release
+from hitless.server.config import Role
 from hitless.server.monitoring.api_probes import ApiState
 from hitless.server.monitoring.api_series import ApiSample
 from hitless.server.monitoring.fleet import Fleet
-from hitless.server.monitoring.history import JournalLine, OperationStart, Pause
+from hitless.server.monitoring.history import Attempt, JournalLine, OperationStart, Pause
 
 _MAX_COMPARISON_COUNT = 20
 _MAX_MIGRATION_COUNT = 100
@@ -42,7 +42,8 @@ class Snapshot(msgspec.Struct, kw_only=True):
     status: Status
     pause_digest: str
     user: str
-    role: Literal["viewer", "operator"]
+    role: Role
+    token_expires_at: float | None
     leader: str
     servers: dict[str, str]  # Origins by name.
     hosts: list[NodeSummary]
@@ -61,11 +62,14 @@ class Snapshot(msgspec.Struct, kw_only=True):
     api_samples: list[ApiSample]
     recorded_analysis: RecordedAnalysis | None
     journal: list[JournalLine]
+    attempts: list[Attempt]  # The latest few operations, oldest first.
+    attempt_count: int
 
 
 class NodeDetail(msgspec.Struct):
     members: list[Member]
     history: list[JournalLine]
+    labels: dict[str, str]
 
 
 class TimingReply(msgspec.Struct):

@@ -40,6 +40,7 @@ from hitless.server.storage.bundle_store import PostgresBundleStore
 from hitless.server.storage.bundles import BundleDirectory
 from hitless.server.storage.directory import publish_url
 from hitless.server.storage.store import JournalStore, PostgresJournal
+from hitless.server.users import UserStore
 
 T = TypeVar("T")
 _ADDRESS_CACHE_S = 2.0
@@ -78,7 +79,9 @@ class Term:
             nodes=self.nodes,
             bundles=leadership.bundles,
             create_drain_planner=create_planner,
-            hooks=CommandHooks(config.hooks, journal.confirm_epoch) if config.hooks else None,
+            hooks=CommandHooks(config.hooks, journal.confirm_epoch, lambda: self.orchestrator.state)
+            if config.hooks
+            else None,
             signals=ConfiguredSignals(config.signals, config.prometheus)
             if config.signals
             else None,
@@ -221,9 +224,14 @@ class Term:
 
 class Leadership:
     def __init__(
-        self, config: ServerConfig, database: Database, create_driver: DriverFactory
+        self,
+        config: ServerConfig,
+        database: Database,
+        create_driver: DriverFactory,
+        config_path: str | None = None,
     ) -> None:
         self.config = config
+        self.users = UserStore(config.users, config_path)
         self.database = database
         self.store = JournalStore(database)
         self.has_tables = asyncio.Event()

@@ -1,6 +1,7 @@
 """Verifies that the standbys can replace this server."""
 
 import asyncio
+import functools
 import socket
 import ssl
 from collections.abc import Collection, Mapping, Sequence
@@ -82,6 +83,7 @@ def select_replacements(
     return {name: url for name, url in urls.items() if locations[name] not in (node, None)}
 
 
+@functools.lru_cache(maxsize=16_384)  # Every reboot needs it for all nodes.
 def _get_host(url: str) -> str:
     return urlsplit(url).hostname or ""
 

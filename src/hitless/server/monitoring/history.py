@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterable
 from typing import NamedTuple, NoReturn
 
+import msgspec
 import structlog
 from prometheus_client import CollectorRegistry, Counter, Histogram
 
@@ -46,6 +47,17 @@ class OperationStart(NamedTuple):
     time: float
     direction: str
     target_release: str
+
+
+class Attempt(msgspec.Struct):
+    operation_id: int
+    started_at: float
+    direction: str
+    source_release: str
+    target_release: str
+    actor: str
+    ticket: str
+    result: str = "superseded"  # Unless it is the latest operation, whose state the status has.
 
 
 class UpgradeEvidence:
@@ -109,6 +121,7 @@ def _list_nodes(record: records.Record) -> Iterable[str]:
 class JournalFollower:
     def __init__(self, leadership: Leadership, registry: CollectorRegistry) -> None:
         self.upgrade = UpgradeEvidence()
+        self.attempts: list[Attempt] = []
         self._entries = collections.deque[records.Entry](maxlen=MAX_LINE_COUNT)
         self._sequences_by_node: dict[str, list[int]] = {}
         self._handoff_histogram = Histogram(
@@ -171,6 +184,7 @@ class JournalFollower:
             return page[1:]
         self._counted_until = last.time
         self.upgrade = UpgradeEvidence()
+        self.attempts.clear()
         self._entries.clear()
         self._sequences_by_node.clear()
         return await self._leadership.store.read_page(0)
@@ -191,13 +205,18 @@ class JournalFollower:
         if self.upgrade.timer:
             self.upgrade.timer.add_entry(entry)
         match entry.record:
-            case records.OperationStarted(plan):
+            case records.OperationStarted(plan, ticket=ticket):
+                subject = plan.direction, plan.source_release, plan.target_release
+                self.attempts.append(
+                    Attempt(entry.sequence, entry.time, *subject, entry.actor, ticket)
+                )
                 if self.upgrade.finished_at is not None:
                     self.upgrade = UpgradeEvidence(self.upgrade, entry.time)
                 start = OperationStart(entry.time, plan.direction, plan.target_release)
                 self.upgrade.starts.append(start)
                 self.upgrade.timer = OperationTimer(entry.record, entry.time)
-            case records.OperationFinished():
+            case records.OperationFinished(state):
+                self.attempts[-1].result = state
                 self.upgrade.finished_at = entry.time
             case records.ActionFinished(node, handoff_pause_ms=float(pause_ms)):
                 add_pause(self.upgrade.handoff_pauses, Pause(entry.time, round(pause_ms, 2), node))

@@ -66,6 +66,8 @@ def _build_gauges(status: Status, fleet: Fleet) -> Iterator[Metric]:
         "upgrade_state", "1 for the current state.", "state", [status.state], get_args(State)
     )
     reasons = {blocker.reason for blocker in status.blockers}
+    if status.next_window:  # A scheduled pause must page nobody.
+        reasons.discard("window_closing")
     yield _count(
         "upgrade_paused", "1 for each blocking reason.", "reason", reasons, get_args(PauseReason)
     )
@@ -84,10 +86,26 @@ def _build_gauges(status: Status, fleet: Fleet) -> Iterator[Metric]:
             "Registered members that send no heartbeat.",
             sum(not member.reachable for member in fleet.members),
         ),
+        "hosts_lost": (
+            "Hosts that the failure budget has deferred.",
+            sum(item.lost_at is not None for item in status.deferrals),
+        ),
+        "hosts_retrying": ("Hosts whose failed change is retried.", len(status.retries)),
+        "failure_budget_remaining_hosts": (
+            "How many more hosts may be deferred.",
+            max(status.deferral_limit - len(status.deferrals), 0)
+            if is_active and status.deferral_limit
+            else None,
+        ),
         "reboots_pending": ("Nodes switched without their reboot.", len(status.pending_reboots)),
         "migrations_running": ("Migrations in progress.", status.running_migration_count),
+        "hosts_copying_ahead": ("Waiting hosts with copies ahead.", len(status.copy_ahead_hosts)),
         "upgrade_paused_seconds": ("Time that the operation has spent paused.", status.paused_s),
         "expected_finish_timestamp_seconds": ("The forecast.", status.expected_finish),
+        "next_window_start_timestamp_seconds": (
+            "Start of the next scheduled window.",
+            status.next_window.start if status.next_window else None,
+        ),
         "window_end_timestamp_seconds": (
             "End of the window.",
             status.window_end if is_active else None,

@@ -1,4 +1,4 @@
-"""Webhooks for pauses and completions: signed, in order, at least once, and never blocking."""
+"""Webhooks for pauses, completions and hosts: signed, in order, at least once, never blocking."""
 
 import asyncio
 import contextlib
@@ -15,6 +15,7 @@ import structlog
 from hitless.linux.files import read_secret
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.descriptions import describe_record
+from hitless.orchestrator.model.periods import Interval
 from hitless.orchestrator.model.status import BlockerStatus, describe_blockers
 from hitless.protocol.escaping import encode_json
 from hitless.rpc.backoff import Backoff
@@ -36,7 +37,21 @@ WHERE name = $1 AND (SELECT epoch FROM leader_lease) = $3
 AND (SELECT xmin = transaction_id FROM restore_marker)"""
 _log = structlog.get_logger("webhook")
 
-EventName = Literal["paused", "resumed", "ready_to_finalize", "finalized", "rolled_back"]
+EventName = Literal[
+    "paused",
+    "resumed",
+    "ready_to_finalize",
+    "finalized",
+    "rolled_back",
+    "host_scheduled",
+    "host_started",
+    "host_ended",
+]
+_HOST_EVENTS: dict[str, EventName] = {
+    "scheduled": "host_scheduled",
+    "started": "host_started",
+    "ended": "host_ended",
+}
 
 
 class Notification(msgspec.Struct):
@@ -48,12 +63,22 @@ class Notification(msgspec.Struct):
     blockers: tuple[BlockerStatus, ...]
 
 
+class HostNotification(Notification):
+    host: str
+    guest_ids: tuple[str, ...]
+    window: Interval | None  # Of host_scheduled.
+    result: records.MaintenanceResult | None  # Of host_ended.
+
+
 def build_notification(entry: records.Entry) -> Notification | None:
     blockers: tuple[BlockerStatus, ...] = ()
     event: EventName
     match entry.record:
-        case records.Paused():
-            event, blockers = "paused", describe_blockers(entry.record.blockers)
+        case records.NoticeIssued(host, name, guest_ids, window, result):
+            common = entry.sequence, _HOST_EVENTS[name], entry.time, describe_record(entry.record)
+            return HostNotification(*common, "", (), host, guest_ids, window, result)
+        case records.Paused(found, needs_resume):
+            event, blockers = "paused", describe_blockers(found, is_scheduled=not needs_resume)
         case records.Resumed():
             event = "resumed"
         case records.ReadyToFinalize():

@@ -49,6 +49,7 @@ class Peers:
             reply = await self._http.request(
                 "GET" if body is None else request.method,
                 get_origin(url) + request.scope["raw_path"].decode("latin-1"),
+                params=tuple(request.query_params.multi_items()),
                 headers=headers,
                 content=None if body is None else msgspec.json.encode(body),
                 timeout=_READ_TIMEOUT_S if body is None else _COMMAND_TIMEOUT_S,

@@ -18,13 +18,16 @@ import msgspec
 from hitless.database.client import Database
 from hitless.linux.files import write_file
 from hitless.orchestrator.model.formats import upgrade_record
+from hitless.orchestrator.model.headers import build_fleet_header
 from hitless.orchestrator.model.records import (
     DriverStateRestored,
     JournalRestored,
     Record,
+    ReplacedJournalNoted,
 )
 from hitless.orchestrator.model.replay import apply_entry
 from hitless.orchestrator.model.state import JournalError, JournalState
+from hitless.protocol.headers import Position
 from hitless.server.storage import driver_documents
 from hitless.server.storage.bundle_chunks import BundleRow, join_rows, split_rows
 from hitless.server.storage.driver_documents import RESTORED_EPOCH, DocumentRow
@@ -55,6 +58,9 @@ FROM webhook_cursors JOIN journal ON journal.sequence = webhook_cursors.sequence
 _RESET_CURSORS_SQL = """
 UPDATE webhook_cursors SET sequence = (SELECT coalesce(max(sequence), 0) FROM journal)
 WHERE name <> ALL($1::text[])"""
+_NOTE_REPLACED_SQL = """
+INSERT INTO replaced_journal (record) VALUES ($1)
+ON CONFLICT (singleton) DO UPDATE SET record = excluded.record"""
 _FINISH_RESTORE_SQL = "UPDATE restore_marker SET transaction_id = '0'"
 
 
@@ -77,6 +83,24 @@ class Backup(msgspec.Struct, frozen=True):
             check_format_version(sequence, format_version)
             apply_entry(state, decode_entry(sequence, text))
         return state
+
+    def build_replaced_header(self, current: "Backup") -> ReplacedJournalNoted | None:
+        """Return what a restore keeps of the journal `current`, in case no node has a header.
+
+        It has to be intact and to continue this backup, and no server of 0.2.1 may be reading it.
+        """
+        if current.count_missing_entries(self) or not self.count_missing_entries(current):
+            return None
+        try:
+            state = current.verify_entries()
+        except JournalError:
+            return None
+        if not state.recovery.fleet_id or state.is_format_limited():
+            return None
+        if state.is_restored:
+            return state.recovery.replaced
+        position = Position(state.recovery.epoch, state.sequence)
+        return ReplacedJournalNoted(build_fleet_header(state), position)
 
     def count_missing_entries(self, other: "Backup") -> int:
         """Return how many entries of `other` this backup lacks."""
@@ -167,7 +191,11 @@ async def wait_for_idle_lease(store: JournalStore) -> Lease:
 
 
 async def restore_backup(
-    database: Database, backup: Backup, lease: Lease, documents: Iterable[DocumentRow] = ()
+    database: Database,
+    backup: Backup,
+    lease: Lease,
+    documents: Iterable[DocumentRow] = (),
+    replaced: ReplacedJournalNoted | None = None,
 ) -> None:
     """Replace the journal in one transaction, unless `lease` has changed.
 
@@ -194,4 +222,6 @@ async def restore_backup(
         for table, _, document in documents:
             await driver_documents.restore_document(connection, table, document)
         await connection.execute(_RESET_CURSORS_SQL, pending_webhooks)
+        if replaced:
+            await connection.execute(_NOTE_REPLACED_SQL, msgspec.json.encode(replaced).decode())
         await connection.execute(_FINISH_RESTORE_SQL)

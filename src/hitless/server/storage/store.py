@@ -13,7 +13,13 @@ from hitless.orchestrator.model.formats import (
     downgrade_record,
     get_format_version,
 )
-from hitless.orchestrator.model.records import DriverStateRestored, Entry, JournalRestored, Record
+from hitless.orchestrator.model.records import (
+    DriverStateRestored,
+    Entry,
+    JournalRestored,
+    Record,
+    ReplacedJournalNoted,
+)
 from hitless.orchestrator.model.state import JournalError
 from hitless.protocol.node_api import StaleEpochError
 from hitless.server.storage.driver_documents import RESTORED_EPOCH, fetch_documents
@@ -67,6 +73,11 @@ CREATE TABLE IF NOT EXISTS restore_marker (
     transaction_id xid NOT NULL DEFAULT pg_current_xact_id()::xid
 );
 INSERT INTO restore_marker DEFAULT VALUES ON CONFLICT DO NOTHING;
+-- From a restore until a leader has journaled it: the record ReplacedJournalNoted.
+CREATE TABLE IF NOT EXISTS replaced_journal (
+    singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+    record text NOT NULL
+);
 -- The timeline of the lease's latest renewal.
 CREATE TABLE IF NOT EXISTS journal_timeline (
     singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
@@ -230,7 +241,9 @@ class JournalStore:
             )
             start = await connection.fetchval("SELECT coalesce(max(sequence), 0) + 1 FROM journal")
             # The restore may interrupt an upgrade of hitless, whose limit only a replay shows.
-            stored = filter(None, (downgrade_record(item, 2) for item in records))
+            stored = list(filter(None, (downgrade_record(item, 2) for item in records)))
+            if text := await connection.fetchval("DELETE FROM replaced_journal RETURNING record"):
+                stored.append(msgspec.json.decode(text, type=ReplacedJournalNoted))
             entries = [Entry(n, time, epoch, record) for n, record in enumerate(stored, start)]
             if not await connection.fetch(_APPEND_SQL, epoch, *_to_columns(entries)):
                 raise StaleEpochError(f"epoch {epoch} no longer holds the lease")

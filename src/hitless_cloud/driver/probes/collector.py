@@ -7,13 +7,14 @@ import time
 from collections.abc import Sequence
 
 from hitless.database.client import Database
-from hitless.orchestrator.driver import Sample
+from hitless.orchestrator.driver import Blocker, Sample
 from hitless.protocol.node_api import NodeApi, StaleEpochError
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.driver.config import BuiltinConfig
 from hitless_cloud.driver.probes.context import OpenChange, ProbeContext
 from hitless_cloud.driver.probes.guests import DEFAULT_MEMORY_SIZES_MIB
 from hitless_cloud.driver.probes.measurements import Measurements
+from hitless_cloud.driver.probes.migration import MigrationProber
 from hitless_cloud.driver.probes.packets import PacketProber
 from hitless_cloud.driver.probes.session import (
     ProbeSession,
@@ -62,6 +63,12 @@ class ProbeCollector:
             if not is_prompt:
                 self._recovered_at = time.monotonic() + _OUTAGE_RECOVERY_S
         return samples if time.monotonic() > self._recovered_at else []
+
+    async def check_migration(self, host: str, peers: Sequence[str]) -> list[Blocker] | None:
+        if (session := self._session) is None:
+            return None
+        blockers = await MigrationProber(session.context, session.guests).check_host(host, peers)
+        return blockers if self._session is session else None  # Its end deletes the probe guest.
 
     async def _select_nodes(self, names: Sequence[str]) -> Measurements:
         async with self._lock:

@@ -14,26 +14,39 @@ import msgspec
 from hitless.database.client import Database
 from hitless.orchestrator.driver import Blocker
 from hitless.protocol.node_api import NodeApi
+from hitless.rpc.batcher import Batcher
 from hitless_cloud.driver.probes.packets import PacketProber, Probe
 from hitless_cloud.driver.probes.paths import LossAttribution, Passage, fetch_traces
 from hitless_cloud.services.network.names import GATE_PROBE_PORT
 from hitless_cloud.services.store.ledger import HAS_EXITED, IS_PROBE
 
 _SAMPLE_SIZE = 100  # Guests to probe for a node that runs none.
-_FIRST_TIMEOUT_S, _BASELINE_TIMEOUT_S, _CONFIRMATION_TIMEOUT_S = 0.05, 0.25, 1.0
+_BASELINE_TIMEOUT_S, _CONFIRMATION_TIMEOUT_S = 0.25, 1.0
 _CONFIRMATION_PROBE_COUNT = 10
+# The probes for each silent guest, and their timeout. Most silent guests are being deleted, which
+# the ledger shows after each round.
+_ROUNDS = (1, 0.015), (1, 0.05), (_CONFIRMATION_PROBE_COUNT, _CONFIRMATION_TIMEOUT_S)
 _MIN_FAILURE_COUNT = 3  # Of guests on one node, or of consecutive hosts.
 _MAX_NAMED_GUEST_COUNT = 5
+_MAX_BATCH_SIZE = 100  # Hosts.
 _STOPPED_REVISION = -1  # Marks a baseline's guest that may have exited before the maintenance.
 
-_RUNNING_GUESTS_SQL = f"""
-SELECT id::text, host(floating_address), rules_revision FROM guests g
-WHERE state = 'running' AND NOT deleted AND NOT {IS_PROBE}"""
+_IS_RUNNING = f"state = 'running' AND NOT deleted AND NOT {IS_PROBE}"
+_SAMPLED_GUESTS_SQL = f"""
+SELECT id::text, host(floating_address), rules_revision FROM guests g WHERE {_IS_RUNNING}
+ORDER BY random() LIMIT {_SAMPLE_SIZE}"""
 # A host whose compute agent is unresponsive has not reported which of its guests have exited.
-_STOPPED_GUESTS_SQL = f"""
-SELECT id::text, host(floating_address), {_STOPPED_REVISION} FROM guests g
-WHERE host = $1 AND ({HAS_EXITED} OR NOT EXISTS (
-    SELECT FROM member_status WHERE node = $1 AND component = 'compute_agent' AND reachable))"""
+_HOST_GUESTS_SQL = f"""
+SELECT ARRAY(SELECT (
+    SELECT coalesce(json_agg(json_build_array(id, address, revision)), '[]')::text FROM (
+        SELECT id, host(floating_address), rules_revision FROM guests g
+        WHERE host = name AND {_IS_RUNNING}
+        UNION ALL SELECT id, host(floating_address), {_STOPPED_REVISION} FROM guests g
+        WHERE host = name AND ({HAS_EXITED} OR NOT EXISTS (
+            SELECT FROM member_status
+            WHERE node = name AND component = 'compute_agent' AND reachable))
+    ) _ (id, address, revision))
+FROM unnest((SELECT $1::text[])) WITH ORDINALITY _ (name, ordinal) ORDER BY ordinal)"""
 _GUEST_ROWS_SQL = f"""
 SELECT id::text, host(floating_address), host, tenant,
     CASE WHEN {HAS_EXITED} THEN 'exited' ELSE state END, {IS_PROBE} FROM guests g
@@ -68,11 +81,14 @@ def _is_widespread(affected: Collection[_GuestRow], guests: Collection[_GuestRow
     )
 
 
-def _decode_baseline(baseline: bytes) -> tuple[list[_BaselineGuest], set[str]]:
-    """Return the guests that answered, and the IDs of those that may have exited."""
-    entries = msgspec.json.decode(baseline or b"[]", type=list[_BaselineGuest])
-    stopped_ids = {item.guest_id for item in entries if item.rules_revision == _STOPPED_REVISION}
-    return [item for item in entries if item.rules_revision != _STOPPED_REVISION], stopped_ids
+_entry_decoder = msgspec.json.Decoder(list[_BaselineGuest])
+
+
+def _split_entries(content: bytes | str) -> tuple[list[_BaselineGuest], list[_BaselineGuest]]:
+    """Return the running guests, and those that may have exited."""
+    entries = _entry_decoder.decode(content or b"[]")
+    stopped = [item for item in entries if item.rules_revision == _STOPPED_REVISION]
+    return [item for item in entries if item.rules_revision != _STOPPED_REVISION], stopped
 
 
 class GuestGate:
@@ -80,6 +96,7 @@ class GuestGate:
         self._database = database
         self._nodes = nodes
         self._prober = prober
+        self._host_guests = Batcher(self._fetch_host_guests, max_size=_MAX_BATCH_SIZE)
         self._survived_baselines: dict[str, int] = {}  # By host, a hash.
         self._consecutive_exit_hosts: set[str] = set()
         self._maintained_nodes: set[str] = set()  # Since their last baseline.
@@ -91,24 +108,23 @@ class GuestGate:
 
     async def record_baseline(self, node: str, role: str) -> bytes:
         self._maintained_nodes.discard(node)
-        fetch = self._database.fetch
         if role == "host":
-            running = await fetch(f"{_RUNNING_GUESTS_SQL} AND host = $1", node)
-            stopped = await fetch(_STOPPED_GUESTS_SQL, node)
+            running, stopped = _split_entries(await self._host_guests.submit(None, node))
         else:
-            running = await fetch(f"{_RUNNING_GUESTS_SQL} ORDER BY random() LIMIT {_SAMPLE_SIZE}")
-            stopped = []
-        silent = {row[1] for row in running}
+            rows = await self._database.fetch(_SAMPLED_GUESTS_SQL)
+            running, stopped = [_BaselineGuest(*row) for row in rows], []
+        silent = {guest.address for guest in running}
         for _ in range(2):
             silent = await self._find_silent_addresses(silent, 1, _BASELINE_TIMEOUT_S)
-        answering = [row for row in running if row[1] not in silent]
-        return msgspec.json.encode([tuple(row) for row in (*answering, *stopped)])
+        answering = [guest for guest in running if guest.address not in silent]
+        return msgspec.json.encode([*answering, *stopped])
 
     async def list_excused_guests(
         self, host: str, baseline: bytes, exited_ids: Collection[str], absent_ids: Collection[str]
     ) -> set[str]:
         """Return those of the host's stopped guests that its maintenance did not stop."""
-        answering, stopped_ids = _decode_baseline(baseline)
+        answering, stopped = _split_entries(baseline)
+        stopped_ids = {guest.guest_id for guest in stopped}
         answering_ids = {guest.guest_id for guest in answering}
         rows = []
         if exited_ids or absent_ids:
@@ -136,11 +152,9 @@ class GuestGate:
         return excused_ids
 
     async def find_losses(self, node: str, baseline: bytes) -> list[Blocker]:
-        answering, _ = _decode_baseline(baseline)
+        answering, _ = _split_entries(baseline)
         silent = {guest.address for guest in answering}
-        # Most guests that are silent were deleted since the baseline, so ask early.
-        rounds = (1, _FIRST_TIMEOUT_S), (_CONFIRMATION_PROBE_COUNT, _CONFIRMATION_TIMEOUT_S)
-        for probe_count, timeout_s in rounds:
+        for probe_count, timeout_s in _ROUNDS:
             if silent := await self._find_silent_addresses(silent, probe_count, timeout_s):
                 guests = await self._fetch_running_guests(answering)
                 silent &= guests.keys()
@@ -184,6 +198,10 @@ class GuestGate:
     ) -> set[str]:
         probes = await self._send_round(dict.fromkeys(addresses, ""), probe_count, timeout_s)
         return {probe.address for probe in probes if not probe.is_answered}
+
+    async def _fetch_host_guests(self, _: None, hosts: list[str]) -> list[str]:
+        contents: list[str] = await self._database.fetch_value(_HOST_GUESTS_SQL, hosts)
+        return contents
 
     async def _fetch_guests(self, guest_ids: list[str]) -> list[_GuestRow]:
         return [_GuestRow(*row) for row in await self._database.fetch(_GUEST_ROWS_SQL, guest_ids)]

@@ -77,7 +77,7 @@ class GuestProber:
             group_id = group_id or await self._api.create_group()
             sizes_mib = self.memory_sizes_mib
             cycle, index = divmod(attempt, len(sizes_mib))
-            async with self._boot_guest(
+            async with self.boot_guest(
                 host,
                 sizes_mib[index],
                 volume_size_gb=_VOLUME_SIZES_GB[cycle % len(_VOLUME_SIZES_GB)],
@@ -88,10 +88,14 @@ class GuestProber:
                     await self._probe_resident(host, guest)
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
-    async def repeat_lifecycles(self, host: str) -> None:
+    async def wait_for_memory_size(self) -> int:
+        """Return the size in MiB with which a resident has booted."""
         while len(self.memory_sizes_mib) > 1:
             await asyncio.sleep(_POLL_INTERVAL_S)
-        [memory_mib] = self.memory_sizes_mib
+        return self.memory_sizes_mib[0]
+
+    async def repeat_lifecycles(self, host: str) -> None:
+        memory_mib = await self.wait_for_memory_size()
         volume_sizes_gb = itertools.cycle(_VOLUME_SIZES_GB)
 
         async def repeat_lifecycle() -> None:
@@ -99,7 +103,7 @@ class GuestProber:
                 async with self._create_lock:
                     await asyncio.sleep(1 / _MAX_CREATES_PER_S)
                 with contextlib.suppress(ConnectionError):
-                    async with self._boot_guest(
+                    async with self.boot_guest(
                         host, memory_mib, volume_size_gb=next(volume_sizes_gb), rules=build_rules()
                     ) as guest:
                         if guest is not None:
@@ -132,9 +136,9 @@ class GuestProber:
         path = f"/v1/servers/{guest.id}"
         body = {"rules": build_rules(SPARE_PORT)}
         if (await self._api.change_server("PUT", f"{path}/rules", body)).is_success:
-            is_applied = await self._wait_for_answer(
+            is_applied = await self.wait_for_answer(
                 host, guest, SPARE_PORT, _RULE_CHANGE_TIMEOUT_S
-            ) and not await self._wait_for_answer(host, guest, ECHO_PORT, 4 * _POLL_INTERVAL_S)
+            ) and not await self.wait_for_answer(host, guest, ECHO_PORT, 4 * _POLL_INTERVAL_S)
             self._measurements.record_outcome(host, RULE_CHANGE_FAILURES, has_failed=not is_applied)
         if (await self._api.change_server("DELETE", path)).is_success:
             sql = "SELECT NOT EXISTS (SELECT FROM guests WHERE id = $1)"
@@ -145,7 +149,7 @@ class GuestProber:
             self._measurements.record_outcome(host, DELETION_FAILURES, has_failed=not is_gone)
 
     @contextlib.asynccontextmanager
-    async def _boot_guest(
+    async def boot_guest(
         self, host: str, memory_mib: int, **fields: object
     ) -> AsyncIterator[ProbeGuest | None]:
         guest = await self._api.create_server(memory_mib=memory_mib, **fields)
@@ -167,7 +171,7 @@ class GuestProber:
         )
         started_at = time.monotonic()
         sql = "SELECT state = 'running' FROM guests WHERE id = $1"
-        has_booted = await self._wait_for_answer(host, guest, ECHO_PORT, timeout_s)
+        has_booted = await self.wait_for_answer(host, guest, ECHO_PORT, timeout_s)
         remaining_s = started_at + timeout_s - time.monotonic()
         if has_booted := has_booted and await self._wait_for_row(sql, guest, remaining_s):
             self.memory_sizes_mib = [memory_mib]
@@ -202,7 +206,7 @@ class GuestProber:
     async def _wait_for_routes(self, guest: ProbeGuest) -> None:
         await self._wait_for_row(probes.IS_ROUTED_SQL, guest, _ROUTE_TIMEOUT_S)
 
-    async def _wait_for_answer(
+    async def wait_for_answer(
         self, host: str, guest: ProbeGuest, port: int, timeout_s: float
     ) -> bool:
         prober, deadline, sent = self._context.prober, time.monotonic() + timeout_s, []

@@ -41,7 +41,7 @@ WHERE role = 'host' AND NOT removed AND cordons = '{{}}' AND name <> ALL ($1)
   AND NOT EXISTS (SELECT FROM member_status WHERE node = name AND NOT reachable)
 ORDER BY name = ANY ($2) DESC, name DESC LIMIT {_MIN_HOST_COUNT}"""
 _GUESTS_SQL = "SELECT id::text FROM guests WHERE tenant = $1 AND NOT deleted"
-_HOST_GUESTS_SQL = "SELECT id::text FROM guests WHERE tenant = $1 AND host = $2"
+_HOST_GUESTS_SQL = "SELECT id::text FROM guests WHERE tenant = $1 AND $2 IN (host, spare_host)"
 _log = logging.getLogger(__name__)
 
 

@@ -2,7 +2,7 @@
 
 ReportGuests has only a list of GuestReports. Anything else that it carries has the same form,
 with a reserved `migration_id` and its content in `detail`. A conductor reads one kind per request.
-WatchRoutes and RouteState have no pages.
+WatchRoutes and RouteState have no pages, and HostState has no copies ahead.
 """
 
 import uuid
@@ -31,6 +31,12 @@ _EVENT_KINDS = {reserved_id: kind for kind, (_, reserved_id) in _EVENT_FORMS.ite
 class ReportGuests(Strict, frozen=True):
     guests: tuple[GuestReport, ...]
     erased_volume_ids: tuple[str, ...] = ()
+
+
+class HostState(Strict, frozen=True):
+    revision: int
+    guests: tuple[neutral.GuestSpec, ...]
+    erased_volumes: tuple[neutral.VolumeSpec, ...] = ()
 
 
 class WatchRoutes(Strict, frozen=True):
@@ -97,6 +103,20 @@ def _decode_guests(report: ReportGuests) -> neutral.ReportGuests:
     )
 
 
+def check_no_copy_ahead(state: neutral.HostState) -> None:
+    if state.ahead_migration_ids:
+        raise ValueError(f"versions 1 to 4 have no ahead_migration_ids={state.ahead_migration_ids}")
+
+
+def _encode_host(state: neutral.HostState) -> HostState:
+    check_no_copy_ahead(state)
+    return HostState(state.revision, state.guests, state.erased_volumes)
+
+
+def _decode_host(state: HostState) -> neutral.HostState:
+    return neutral.HostState(state.revision, state.guests, state.erased_volumes)
+
+
 def _encode_watch(request: neutral.WatchRoutes) -> WatchRoutes:
     if request.after_address:
         raise ValueError(f"versions 1 to 4 have no page after_address={request.after_address!r}")
@@ -122,6 +142,7 @@ def _decode_routes(state: RouteState) -> neutral.RouteState:
 
 
 FORMATS: Formats = {
+    neutral.HostState: Format(HostState, _encode_host, _decode_host),
     neutral.WatchRoutes: Format(WatchRoutes, _encode_watch, _decode_watch),
     neutral.RouteState: Format(RouteState, _encode_routes, _decode_routes),
     CopyAhead: ABSENT,

@@ -12,6 +12,7 @@ from msgspec.structs import asdict
 from hitless.protocol.configuration import Strict
 from hitless.rpc.peer import split_address
 from hitless_cloud.compat.codec import Codec, Format, Formats
+from hitless_cloud.releases.v1.messages import check_no_copy_ahead
 from hitless_cloud.releases.v2 import messages as previous
 from hitless_cloud.services import messages as neutral
 
@@ -77,6 +78,7 @@ def _decode_guest(guest: GuestSpec) -> neutral.GuestSpec:
 
 
 def _encode_host(state: neutral.HostState) -> HostState:
+    check_no_copy_ahead(state)
     volumes = tuple(map(_encode_volume, state.erased_volumes))
     return HostState(state.revision, tuple(map(_encode_guest, state.guests)), volumes)
 

@@ -10,20 +10,26 @@ from collections.abc import Mapping
 from hitless.protocol.service import ServiceContext, StoredEntry
 from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import RemoteError
-from hitless.rpc.tasks import wait_for_event
+from hitless.rpc.tasks import run_concurrently, wait_for_event
 from hitless_cloud.compat.codec import Codec
 from hitless_cloud.compat.member import retry_until_answered
 from hitless_cloud.services.checks import CONVERGENCE_TIMEOUT_S, GUESTS_QUERY, answer_check
 from hitless_cloud.services.compute.guest import GuestController
 from hitless_cloud.services.compute.guest_specs import GuestSpecFiles
-from hitless_cloud.services.compute.host import HostServices, build_copy_refusal
+from hitless_cloud.services.compute.host import (
+    HostServices,
+    build_copy_refusal,
+    build_migration_end,
+)
 from hitless_cloud.services.hypervisor.messages import DeleteGuest, WatchGuests
 from hitless_cloud.services.messages import (
     ABORTED_CODE,
+    COMPLETED_CODE,
     REVISION_STEP,
     GuestEvent,
     GuestReport,
     HostState,
+    MigrationPhase,
     ReportGuests,
     UnlistedCopy,
     VolumeSpec,
@@ -42,6 +48,7 @@ _MIN_REVISION_JUMP = 1 << 16
 _USAGE_RETRY_DELAY_S = 2.0
 _RELAY_KEY = "relay"
 _RETURN_INTERVAL_S = _UNLISTED_COPY_INTERVAL_S = 5.0
+_FINAL_PHASES: dict[str, MigrationPhase] = {ABORTED_CODE: "aborted", COMPLETED_CODE: "completed"}
 
 
 def _may_be_ignored(report: GuestReport | GuestEvent) -> bool:
@@ -80,6 +87,7 @@ class ComputeAgent(AgentBase):
         self._spec_files = GuestSpecFiles(context.runtime_directory)
         self._comparison_due = asyncio.Event()
         self._revision_jumped = asyncio.Event()
+        self._state_changed = asyncio.Event()
 
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         if self.relay_path is not None:
@@ -94,7 +102,7 @@ class ComputeAgent(AgentBase):
             self._clean_storage,
             self._report_unlisted_guests,
             self._report_volume_usage,
-            self._discard_aborted_copies,
+            self._end_unlisted_migrations,
         ):
             self.tasks.spawn(repeat_forever(iteration))
 
@@ -144,11 +152,14 @@ class ComputeAgent(AgentBase):
                     del self._controllers[guest_id]
         for guest_id, spec in specs.items():
             existing = self._controllers.get(guest_id)
+            is_ahead = bool(
+                spec.migration and spec.migration.migration_id in state.ahead_migration_ids
+            )
             if existing is None:
                 node = self.context.node
                 existing = GuestController(node, spec, self._host, self.tasks, self._publish)
                 self._controllers[guest_id] = existing
-            elif existing.spec == spec and not existing.retired:
+            elif (existing.spec, existing.is_ahead, existing.retired) == (spec, is_ahead, False):
                 continue
             # The conductor accepts an abort's reports only in certain phases, and a destination's
             # exit only after the switch, so those are sent again.
@@ -156,10 +167,11 @@ class ComputeAgent(AgentBase):
                 is_aborted = spec.migration.phase in ("aborting", "aborted")
                 if is_aborted or _is_exit(published):
                     del self._published[guest_id]
-            existing.spec, existing.retired = spec, False
+            existing.spec, existing.is_ahead, existing.retired = spec, is_ahead, False
             existing.schedule()
         self._volumes_to_erase = {volume.volume_id: volume for volume in state.erased_volumes}
         self._erased_volume_ids &= self._volumes_to_erase.keys()
+        self._state_changed.set()
         self._cleanup_due.set()
 
     async def _watch_hypervisor(self) -> None:
@@ -216,52 +228,51 @@ class ComputeAgent(AgentBase):
     def _is_listed(self, guest_id: str) -> bool:
         return guest_id in self._controllers and not self._controllers[guest_id].retired
 
-    async def _discard_aborted_copies(self) -> None:
-        """A migration finishes without a destination that is removed, and that can return.
+    async def _end_unlisted_migrations(self) -> None:
+        """A migration finishes without a host that is removed or unreachable, and that can return.
 
         The copy of one that the database has lost is discarded only if it has no checkpoint yet.
         """
-        await asyncio.sleep(_UNLISTED_COPY_INTERVAL_S)
+        await wait_for_event(self._state_changed, _UNLISTED_COPY_INTERVAL_S)
         await self._state_known.wait()
-        for guest_id, copy in (self._host.guests or {}).items():
-            if copy.state != "incoming" or not copy.migration:
-                continue
-            migration_id = copy.migration.migration_id
-            if self._is_listed(guest_id):
-                await self._abort_unrecorded_copy(copy, migration_id)
-                continue
-            is_aborted = False
-            try:
-                unlisted = UnlistedCopy(guest_id, migration_id)
-                await self.link.call(ReportGuests(unlisted_copy=unlisted))
-            except RemoteError as error:
-                if error.code != ABORTED_CODE:
-                    raise
-                is_aborted = True
-            # The watch can lag, and another migration can have brought the guest since.
-            is_unchanged = (await self._host.fetch_guests()).get(guest_id) == copy
-            if is_unchanged and not self._is_listed(guest_id):
-                await self._host.hypervisor.call(
-                    DeleteGuest(guest_id)
-                    if is_aborted
-                    else build_copy_refusal(guest_id, migration_id)
-                )
+        self._state_changed.clear()
+        await run_concurrently(
+            *(
+                self._end_unlisted_migration(report, report.migration.migration_id)
+                for guest_id, report in (self._host.guests or {}).items()
+                if report.migration and not self._has_listed_migration(guest_id)
+            )
+        )
 
-    async def _abort_unrecorded_copy(self, copy: GuestReport, migration_id: str) -> None:
-        """The copy of a guest that is listed here hides its absence, so no host can adopt it.
+    def _has_listed_migration(self, guest_id: str) -> bool:
+        return self._is_listed(guest_id) and self._controllers[guest_id].spec.migration is not None
 
-        One that is still being sent stays, since its arrival makes the listing right.
-        """
-        guest_id = copy.guest_id
+    async def _end_unlisted_migration(self, report: GuestReport, migration_id: str) -> None:
+        guest_id, call = report.guest_id, self._host.hypervisor.call
+        phase = await self._fetch_final_phase(guest_id, migration_id)
+        # The watch can lag, and another migration can have brought the guest since.
+        current = (await self._host.fetch_guests()).get(guest_id)
+        if current != report or self._has_listed_migration(guest_id):
+            return
+        is_listed = self._is_listed(guest_id)
+        if phase and is_listed:
+            spec = self._controllers[guest_id].spec
+            await call(build_migration_end(spec, self.context.node, migration_id, phase))
+        elif phase and report.state in ("incoming", "departed"):
+            await call(DeleteGuest(guest_id))
+        elif report.state == "incoming":
+            # The copy of a guest that is listed here hides its absence, so no host can adopt it.
+            # One that is still being sent stays, since its arrival makes the listing right.
+            await call(build_copy_refusal(guest_id, migration_id, only_if_idle=is_listed))
 
-        def has_no_migration() -> bool:
-            return self._is_listed(guest_id) and self._controllers[guest_id].spec.migration is None
-
-        if has_no_migration():
-            is_unchanged = (await self._host.fetch_guests()).get(guest_id) == copy
-            if is_unchanged and has_no_migration():
-                refusal = build_copy_refusal(guest_id, migration_id, only_if_idle=True)
-                await self._host.hypervisor.call(refusal)
+    async def _fetch_final_phase(self, guest_id: str, migration_id: str) -> MigrationPhase | None:
+        try:
+            await self.link.call(ReportGuests(unlisted_copy=UnlistedCopy(guest_id, migration_id)))
+        except RemoteError as error:
+            if error.code not in _FINAL_PHASES:
+                raise
+            return _FINAL_PHASES[error.code]
+        return None
 
     async def _report_volume_usage(self) -> None:
         """Only a database that has lost commits waits for this."""

@@ -6,6 +6,7 @@ delete      delete, detach                                         -> deleted
             during a migration: delete, and follow its phases to their end
 preparing   destination: attach as standby, listen, connect        -> listening
 copying...  pass each phase on; the attachments follow the switch  -> the hypervisor's report
+aborting    destination: if the source does not answer, discard the copy  -> aborted
 completed, aborted   wait for the hypervisor's cleanup; the spare end detaches  -> finished
 """
 
@@ -19,8 +20,13 @@ import msgspec
 from hitless.rpc.backoff import Backoff
 from hitless.rpc.peer import RemoteError
 from hitless.rpc.tasks import TaskSet, wait_for_event
-from hitless_cloud.services.compute.host import HostServices
-from hitless_cloud.services.hypervisor.messages import AdvanceMigration, DeleteGuest, StartGuest
+from hitless_cloud.services.compute.host import HostServices, build_copy_refusal
+from hitless_cloud.services.hypervisor.messages import (
+    AdvanceMigration,
+    CopyAhead,
+    DeleteGuest,
+    StartGuest,
+)
 from hitless_cloud.services.messages import (
     GuestEvent,
     GuestReport,
@@ -33,6 +39,7 @@ from hitless_cloud.services.network.udp_flows import admit_unknown_peers
 
 PREPARATION_TIMEOUT_S = 10.0
 START_TIMEOUT_S = 15.0
+SOURCE_ANSWER_TIMEOUT_S = 2.0  # In the phase "aborting".
 _RETURN_TIMEOUT_S = 5.0  # For the conductor's answer to a guest that is given back.
 _MIN_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.005, 1.0
 _UNLOGGED_RETRY_COUNT = 7
@@ -49,6 +56,7 @@ class GuestController:
         publish: Callable[[GuestReport | GuestEvent], None],
     ) -> None:
         self.spec = spec
+        self.is_ahead = False  # Its migration from this host may copy, but not yet switch.
         self.retired = False  # The desired state no longer lists the guest.
         self._node = node
         self._host = host
@@ -57,6 +65,7 @@ class GuestController:
         self._changed = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
         self._executed_spec: GuestSpec | None = None
+        self._was_ahead = False  # When `_executed_spec` was executed.
         self._preparation_deadlines: dict[str, float] = {}  # By migration ID.
         self._start_deadline: float | None = None  # While a start has not launched the guest.
         self._is_given_back = False
@@ -175,24 +184,43 @@ class GuestController:
             await self._host.attach_volume(spec, "writer")
 
     async def _migrate(self, spec: GuestSpec, migration: MigrationSpec) -> None:
-        is_destination = migration.destination == self._node
-        if self._executed_spec != spec:
+        is_destination, is_ahead = migration.destination == self._node, self.is_ahead
+        if (self._executed_spec, self._was_ahead) != (spec, is_ahead):
             if spec.state == "deleted":  # The migration may wait for a node that is down.
                 await self._host.hypervisor.call(DeleteGuest(spec.guest_id))
             if is_destination and migration.phase == "preparing":
                 if not await self._prepare_destination(spec, migration):
                     return
+            elif is_ahead:
+                await self._host.hypervisor.call(CopyAhead(spec))
             else:
                 if migration.phase == "copying" and not is_destination:
                     await asyncio.to_thread(admit_unknown_peers, spec.address)
                 await self._host.hypervisor.call(AdvanceMigration(spec))
-            self._executed_spec = spec
+            self._executed_spec, self._was_ahead = spec, is_ahead
         if migration.phase in ("completed", "aborted"):
             await self._finish_migration(spec, migration)
+        elif is_destination and migration.phase == "aborting" and await self._discard_copy(spec):
+            report = MigrationReport(migration.migration_id, "aborted", 0, "cancelled")
+            self._publish(GuestReport(spec.guest_id, "departed", migration=report))
         elif (observed := self._get_observed()) is not None:
             self._publish(observed)
             runs_here = observed.state in ("running", "exited")
             await self._host.attach_volume(spec, "writer" if runs_here else "standby")
+
+    async def _discard_copy(self, spec: GuestSpec) -> bool:
+        """Decide an abort for a source that does not. Return whether no copy is left here.
+
+        The hypervisor keeps a copy that has its checkpoint, since the source may have switched.
+        """
+        observed = self._get_observed()
+        if spec.migration is None or (observed is not None and observed.state != "incoming"):
+            return False
+        if await wait_for_event(self._changed, SOURCE_ANSWER_TIMEOUT_S):
+            return False
+        refusal = build_copy_refusal(spec.guest_id, spec.migration.migration_id)
+        await self._host.hypervisor.call(refusal)
+        return spec.guest_id not in await self._host.fetch_guests()
 
     async def _prepare_destination(self, spec: GuestSpec, migration: MigrationSpec) -> bool:
         """Return whether the guest can be received. A lasting failure aborts the migration."""

@@ -2,10 +2,18 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from hitless_cloud.services.hypervisor import messages as hypervisor_messages
 from hitless_cloud.services.hypervisor.messages import AdvanceMigration, WatchGuests
 from hitless_cloud.services.local import LocalClient
-from hitless_cloud.services.messages import GuestReport, GuestSpec, MigrationSpec, VolumeSpec
+from hitless_cloud.services.messages import (
+    GuestReport,
+    GuestSpec,
+    MigrationPhase,
+    MigrationSpec,
+    VolumeSpec,
+)
 from hitless_cloud.services.network import messages as network_messages
 from hitless_cloud.services.network.messages import ListPorts
 from hitless_cloud.services.service import AgentBase
@@ -17,6 +25,8 @@ from hitless_cloud.services.storage.messages import (
     DetachVolume,
     ListAttachments,
 )
+
+_UNKNOWN_PEER = "?"  # No node has this name.
 
 
 def build_copy_refusal(
@@ -32,6 +42,15 @@ def build_copy_refusal(
     )
     volume = VolumeSpec("", 0, "", "")
     return AdvanceMigration(GuestSpec(guest_id, 0, "", volume, "", "running", migration))
+
+
+def build_migration_end(
+    guest: GuestSpec, node: str, migration_id: str, phase: MigrationPhase
+) -> AdvanceMigration:
+    """Tell the hypervisor of `node`, which has kept `guest`, the final `phase` that it missed."""
+    source, destination = (node, _UNKNOWN_PEER) if phase == "aborted" else (_UNKNOWN_PEER, node)
+    migration = MigrationSpec(migration_id, phase, source, destination, "", 0)
+    return AdvanceMigration(replace(guest, migration=migration))
 
 
 class HostServices:

@@ -1,20 +1,23 @@
 """Answers the requests of `cloud.messages`. The certificate's name selects the node's data."""
 
 import ipaddress
+import typing
 import weakref
 
 from hitless.database.client import Database
 from hitless.rpc.peer import Peer, RemoteError
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.compat.dispatch import RequestHandlers
-from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
+from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S, MembershipGateway
 from hitless_cloud.services import messages
 from hitless_cloud.services.conductor.revisions import RevisionTracker
 from hitless_cloud.services.config import NetworkConfig
 from hitless_cloud.services.messages import Acknowledgement, HostState, PortState, RouteState
 from hitless_cloud.services.store import desired_state, unlisted_guests, unverified_volumes
-from hitless_cloud.services.store.reports import Report, ReportRecorder
-from hitless_cloud.services.store.transactions import ROUTES_KEY
+from hitless_cloud.services.store.reports import Report, ReportRecorder, Sender, UnregisteredError
+from hitless_cloud.services.store.transactions import GUESTS_KEY_SUFFIX, ROUTES_KEY
+
+REPORT_METHODS = [item.__name__ for item in typing.get_args(Report)]
 
 
 def _authorize_node(peer: Peer, role: str) -> str:
@@ -24,7 +27,10 @@ def _authorize_node(peer: Peer, role: str) -> str:
 
 
 class AgentRequests:
-    def __init__(self, database: Database, tasks: TaskSet, network: NetworkConfig) -> None:
+    def __init__(
+        self, database: Database, tasks: TaskSet, network: NetworkConfig, gateway: MembershipGateway
+    ) -> None:
+        self._gateway = gateway
         self._database = database
         self._network = network
         self._tracker = RevisionTracker(database, network.private_network)
@@ -47,7 +53,9 @@ class AgentRequests:
         async def load_state() -> HostState:
             return await desired_state.load_host_state(self._states, host)
 
-        state = await self._tracker.watch_state(host, request.after_revision, load_state)
+        state = await self._tracker.watch_state(
+            host, request.after_revision, load_state, GUESTS_KEY_SUFFIX
+        )
         return state or HostState(request.after_revision, ())
 
     async def _watch_ports(self, peer: Peer, request: messages.WatchPorts) -> PortState:
@@ -85,14 +93,19 @@ class AgentRequests:
     async def _accept_report(self, peer: Peer, report: Report) -> Acknowledgement:
         """Reports that arrive during a commit share the next transaction."""
         role = "network" if isinstance(report, messages.ReportRoutes) else "host"
-        node = _authorize_node(peer, role)
+        node, incarnation = _authorize_node(peer, role), self._gateway.get_sender(peer)
         try:
             if isinstance(report, messages.ReportGuests) and (
                 report.unlisted_guests or report.volume_usage or report.unlisted_copy
             ):
+                await self._gateway.require_registration(node, incarnation or "")
                 async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
                     await self._record_unlisted(node, report)
-            await self._reports.record_report(node, report)
+            await self._reports.record_report(Sender(node, incarnation), report)
+        except UnregisteredError as error:
+            # This also has the member's next heartbeat tell it to register again.
+            await self._gateway.require_registration(node, incarnation or "")
+            raise RemoteError("unregistered", str(error)) from None
         except ValueError as error:
             raise RemoteError("refused", f"invalid {type(report).__name__}: {error}") from None
         return Acknowledgement()
@@ -104,6 +117,8 @@ class AgentRequests:
             await unlisted_guests.adopt_guest(database, self._network, host, guest)
         if report.volume_usage:
             await unverified_volumes.record_volume_usage(database, host, report.volume_usage)
-        copy = report.unlisted_copy
-        if copy and await unlisted_guests.is_copy_aborted(database, host, copy.migration_id):
-            raise RemoteError(messages.ABORTED_CODE, f"{copy.migration_id!r} is aborted")
+        if (copy := report.unlisted_copy) and (
+            phase := await unlisted_guests.fetch_final_phase(database, host, copy.migration_id)
+        ):
+            code = messages.ABORTED_CODE if phase == "aborted" else messages.COMPLETED_CODE
+            raise RemoteError(code, f"{copy.migration_id!r} is {phase}")

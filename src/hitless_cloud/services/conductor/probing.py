@@ -35,7 +35,7 @@ async def run_probe(handler: Handler, codec: Codec, version: int, probe: Conduct
     await send_request(ReportPorts({probe.guest_id: 0}))
     if (
         probe.is_writing
-    ):  # A probe guest never migrates, so the transaction finds nothing to change.
+    ):  # No migration has the guest's ID, so the transaction finds nothing to change.
         progress = MigrationReport(probe.guest_id, "listening")
         await send_request(
             ReportGuests((GuestReport(probe.guest_id, "incoming", migration=progress),))

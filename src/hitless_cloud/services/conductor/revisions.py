@@ -15,7 +15,11 @@ from hitless.rpc.tasks import Signal, wait_for_event
 from hitless_cloud.services import messages
 from hitless_cloud.services.messages import HostState, PortState, RouteState
 from hitless_cloud.services.store import desired_state, history
-from hitless_cloud.services.store.transactions import DESIRED_STATE_CHANNEL, ROUTES_KEY
+from hitless_cloud.services.store.transactions import (
+    DESIRED_STATE_CHANNEL,
+    GUESTS_KEY_SUFFIX,
+    ROUTES_KEY,
+)
 
 StateT = TypeVar("StateT", HostState, PortState, RouteState)
 RECHECK_INTERVAL_S = 1.0
@@ -36,6 +40,7 @@ class RevisionTracker:
         # The number of each topic's last notification, until a read that began later has ended.
         self._notified: dict[str, int] = {}
         self._recheck_due = asyncio.Event()
+        # By notification key: a host's compute agent waits for the one with GUESTS_KEY_SUFFIX.
         self._signals: dict[str, Signal] = collections.defaultdict(Signal)
 
     async def follow_revisions(self) -> None:
@@ -51,7 +56,11 @@ class RevisionTracker:
             await wait_for_event(self._recheck_due, RECHECK_INTERVAL_S)
 
     async def watch_state(
-        self, topic: str, after_revision: int, load_state: Callable[[], Awaitable[StateT]]
+        self,
+        topic: str,
+        after_revision: int,
+        load_state: Callable[[], Awaitable[StateT]],
+        key_suffix: str = "",
     ) -> StateT | None:
         """Return a state that is newer than `after_revision`, or None after `WATCH_TIMEOUT_S`."""
         deadline = time.monotonic() + messages.WATCH_TIMEOUT_S
@@ -65,11 +74,10 @@ class RevisionTracker:
                 state = await load_state()
                 if self._notified.get(topic) == number:
                     del self._notified[topic]
-                if state.revision > self._revisions.get(topic, -1):
-                    self._set_revision(topic, state.revision)
+                self._revisions[topic] = max(self._revisions.get(topic, -1), state.revision)
                 if state.revision > after_revision:
                     return state
-            elif not await self._signals[topic].wait(deadline - time.monotonic()):
+            elif not await self._signals[topic + key_suffix].wait(deadline - time.monotonic()):
                 return None
             if time.monotonic() >= deadline:
                 return None
@@ -79,20 +87,17 @@ class RevisionTracker:
             self._recheck_due.set()
             return
         self._notification_count += 1
-        for topic in payload.split(","):
-            if topic in self._revisions:
+        for key in payload.split(","):
+            if (topic := key.removesuffix(GUESTS_KEY_SUFFIX)) in self._revisions:
                 self._notified[topic] = self._notification_count
-                self._wake_watchers(topic)
+                self._wake_watchers(topic + GUESTS_KEY_SUFFIX, key)
             else:
                 self._recheck_due.set()
 
-    def _set_revision(self, topic: str, revision: int) -> None:
-        self._revisions[topic] = revision
-        self._wake_watchers(topic)
-
-    def _wake_watchers(self, topic: str) -> None:
-        if signal := self._signals.pop(topic, None):
-            signal.notify()
+    def _wake_watchers(self, *keys: str) -> None:
+        for key in keys:
+            if signal := self._signals.pop(key, None):
+                signal.notify()
 
     async def _recheck_revisions(self, cursor: str | None) -> str | None:
         """Read the revisions that have changed since `cursor`, and return the next cursor."""
@@ -105,7 +110,8 @@ class RevisionTracker:
         for topic, revision in revisions.items():
             current = self._revisions.get(topic, -1)
             if revision > current or revision < current == known.get(topic):
-                self._set_revision(topic, revision)
+                self._revisions[topic] = revision
+            self._wake_watchers(topic + GUESTS_KEY_SUFFIX, topic)
         self._notified = {
             topic: number for topic, number in self._notified.items() if number > notification_count
         }

@@ -14,7 +14,7 @@ from hitless_cloud.compat.dispatch import create_handler
 from hitless_cloud.compat.gateway import MembershipGateway
 from hitless_cloud.compat.heartbeat_session import HeartbeatSession
 from hitless_cloud.services.conductor.closing import ConnectionCounter, close_gradually
-from hitless_cloud.services.conductor.handlers import AgentRequests
+from hitless_cloud.services.conductor.handlers import REPORT_METHODS, AgentRequests
 from hitless_cloud.services.conductor.heartbeat_pacing import HeartbeatPacer
 from hitless_cloud.services.conductor.reachability import extend_reachability
 from hitless_cloud.services.config import CloudConfig
@@ -44,11 +44,11 @@ class AgentServer:
     async def start(self, listening_socket: socket.socket, connections: ConnectionCounter) -> None:
         spec, database = self._spec, self._database
         session = spec.create_session(database) if spec.create_session else None
-        requests = AgentRequests(database, self._tasks, spec.config.network)
         self._connections = connections
         self._gateway = MembershipGateway(database, session)
+        requests = AgentRequests(database, self._tasks, spec.config.network, self._gateway)
         self.handle_request = create_handler(spec.codec, requests.handlers)
-        handler = self._gateway.wrap(self.handle_request)
+        handler = self._gateway.wrap(self.handle_request, REPORT_METHODS)
         self.listener = await serve(
             listening_socket, handler, self._tls_context, self._inspect_frame
         )

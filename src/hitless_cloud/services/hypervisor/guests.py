@@ -15,6 +15,7 @@ import os
 import signal
 import socket
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -45,6 +46,7 @@ from hitless_cloud.services.messages import GuestSpec
 GUEST_KEY_PREFIX = "guest/"
 _MEMORY_SEALS = fcntl.F_SEAL_GROW | fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL
 _RELEASE_CHUNK_BYTES = 8 << 20
+_DEPARTURE_THREAD_COUNT = 12  # Three for each of four concurrent migrations.
 _GROUP_CLEANUP_INTERVAL_S = 5.0
 _log = logging.getLogger(__name__)
 
@@ -107,6 +109,8 @@ class GuestTable:
         self._unlaunched: dict[Guest, PendingLaunch] = {}
         self._destructions: dict[Guest, asyncio.Task[None]] = {}
         self._executor = start_real_time_executor()
+        # Its threads start on demand, and have the normal priority like all of a migration.
+        self._departure_executor = ThreadPoolExecutor(_DEPARTURE_THREAD_COUNT, "migration-cleanup")
         self._parent_group = cpu_shares.find_parent_group()
 
     def adopt_packet_memory(self, descriptor: int) -> None:
@@ -192,11 +196,8 @@ class GuestTable:
             return
         memory = os.dup(guest.memory)  # `destroy` may close the original meanwhile.
         try:
-            await self.poller.wait_until_running()
-            guest.send_signal(signal.SIGKILL)
-            guest.volume.abort()
-            await guest.exited.wait()
-            await self._run_blocking(_free_memory, memory)
+            await self._kill_process(guest)
+            await self._run_cleanup(guest, _free_memory, memory)
         finally:
             os.close(memory)
         await guest.volume.disconnect()
@@ -220,6 +221,7 @@ class GuestTable:
         self.tasks.request_cancellation()
         self._launcher.close()
         self._executor.shutdown(wait=False)
+        self._departure_executor.shutdown(wait=False)
         while self.guests:
             self._close_guest(self.guests.popitem()[1])
         if self._packet_memory is not None:
@@ -260,14 +262,22 @@ class GuestTable:
             inherited = {MEMORY_DESCRIPTOR: guest.memory, **endpoints, **descriptors}
             await execute_command(pending.channel, command, variables, inherited)
 
+    async def _kill_process(self, guest: Guest) -> None:
+        await self.poller.wait_until_running()
+        guest.send_signal(signal.SIGKILL)
+        guest.volume.abort()
+        await guest.exited.wait()
+
     async def _delete_interfaces(self, guest: Guest) -> None:
-        await self._run_blocking(tun.delete_tun, guest.host_tun)
-        await self._run_blocking(_delete_guest_tun, guest.guest_tun, guest.network_namespace)
+        await asyncio.gather(
+            self._run_cleanup(guest, tun.delete_tun, guest.host_tun),
+            self._run_cleanup(guest, _delete_guest_tun, guest.guest_tun, guest.network_namespace),
+        )
 
     async def _destroy(self, guest: Guest) -> None:
         try:
-            await self.stop_process(guest)
-            await self._delete_interfaces(guest)
+            await self._kill_process(guest)
+            await asyncio.gather(self.stop_process(guest), self._delete_interfaces(guest))
             while not self.removal_allowed.is_set():
                 await self.removal_allowed.wait()
             guest.receive_buffers.restore()  # Deletes their file.
@@ -282,10 +292,19 @@ class GuestTable:
         finally:
             del self._destructions[guest]
 
-    async def _run_blocking(self, function: Callable[..., None], *descriptors: int) -> None:
+    async def _run_cleanup(
+        self, guest: Guest, function: Callable[..., None], *descriptors: int
+    ) -> None:
+        """A drain waits for its departed guests, so they do not queue for the throttled thread."""
+        executor = self._departure_executor if guest.state == "departed" else None
+        await self._run_blocking(function, *descriptors, executor=executor)
+
+    async def _run_blocking(
+        self, function: Callable[..., None], *descriptors: int, executor: Executor | None = None
+    ) -> None:
         """Run `function` off the relay's thread, on copies that outlive a cancellation."""
         copies = [os.dup(descriptor) for descriptor in descriptors]
-        future = self._executor.submit(function, *copies)
+        future = (executor or self._executor).submit(function, *copies)
         future.add_done_callback(lambda _: close_descriptors(copies))
         await asyncio.wrap_future(future)
 

@@ -14,7 +14,8 @@ from hitless.rpc.peer import RemoteError
 from hitless_cloud.linux.children import start_background_process
 from hitless_cloud.services.hypervisor import cpu_shares, launcher, transfer
 
-_IDLE_TIMEOUT_S = 5.0  # Then the launcher exits: a host starts few guests, in bursts.
+# Then the launcher exits. A new one takes 80 ms, and a drain sends a host a guest every 10 to 20 s.
+_IDLE_TIMEOUT_S = 30.0
 
 
 def _build_launch_error(reply: bytes) -> RemoteError:

@@ -89,11 +89,7 @@ class LocalRuntime:
         await self._migrations.advance(spec)
 
     async def copy_ahead(self, spec: GuestSpec) -> None:
-        is_copying = spec.migration is not None and spec.migration.phase == "copying"
-        if is_copying:
-            await self._migrations.copy_ahead(spec)
-        else:
-            await self.advance_migration(spec)
+        await self._migrations.advance(spec, is_ahead=True)
 
     def get_reports(self) -> tuple[GuestReport, ...]:
         reports = (

@@ -43,8 +43,8 @@ class AdvanceMigration(Request[Acknowledgement], frozen=True):
 class CopyAhead(Request[Acknowledgement], frozen=True):
     """Like `AdvanceMigration`, but a copy that this starts idles after its first round.
 
-    `AdvanceMigration` in the phase "copying" lets it switch over, and "aborting" drops it. A guest
-    that cannot be copied ahead starts its copy only then.
+    The source then reports "listening". `AdvanceMigration` in the phase "copying" lets it switch
+    over, and "aborting" drops it. A QEMU guest starts its copy only then.
     """
 
     reply_type = Acknowledgement

@@ -10,6 +10,7 @@ that they were built from. A guest that the view omits without marking it delete
 
 import abc
 import asyncio
+import contextlib
 import functools
 import logging
 import os
@@ -61,7 +62,7 @@ MAX_SOLE_PREPARATION_S = 5.0
 # Of `conductor_wait_s`, beside a predecessor. A conductor takes seconds for a full host's rules,
 # and a successor that starts without them fails its gate. The product is below `start_timeout_s`.
 _FIRST_VIEW_TIMEOUT_RATIO = 10
-# Subscribing to nftables' notifications would make each transaction send one for every element.
+# On a host, nftables' notifications would make each transaction send one for every rule.
 _COMMIT_POLL_INTERVAL_S = 0.5
 _REPAIR_INTERVAL_S = 0.1  # Bounds the cost of changes that keep coming, and of retries.
 NO_VIEW_PROBLEM = "no conductor has sent the desired state"
@@ -88,6 +89,9 @@ class UnusableViewError(OSError):
 class NetworkAgent(AgentBase, abc.ABC):
     own_mac: bytes
     peer_mac: bytes
+    # An idle agent follows the kernel's notifications, which spares its switch a whole comparison.
+    # With this, a serving one does too (journal/bugs/stalled-network-node.md).
+    always_follows_commits = False
     audit_delay_s: float  # Keeps the read-back and the deletion out of maintenance.
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
@@ -167,7 +171,7 @@ class NetworkAgent(AgentBase, abc.ABC):
     def prepare_activation(self, generation: Generation) -> None:
         """Adapt the sets outside the generations to `generation`."""
 
-    def delete_unused_sets(self, generation: Generation, *, reread: bool) -> None:
+    def delete_unused_sets(self, generation: Generation, *, is_audit: bool) -> None:
         """Delete the sets outside the generations that the view no longer needs."""
 
     def find_table_drift(self) -> Iterator[Drift]:
@@ -204,7 +208,7 @@ class NetworkAgent(AgentBase, abc.ABC):
         self.serving = True
         self._monitor = ChangeMonitor(self.settings, self.own_netlinks, self._kernel_changed)
         self.converge(rules_changed=False)
-        self.tasks.spawn(repeat_forever(self.report_state))
+        self.tasks.spawn(self._report_states())
         self.tasks.spawn_isolated(self._store_sockets(stored.get(_SOCKETS_KEY)))
 
     async def stop(self) -> None:
@@ -230,6 +234,10 @@ class NetworkAgent(AgentBase, abc.ABC):
             return msgspec.json.decode(self._view_path.read_bytes(), type=AppliedView)
         except (FileNotFoundError, ValueError):
             return AppliedView(1, -1, ())
+
+    async def _report_states(self) -> None:
+        await self.wait_for_sole_registration()  # A conductor refuses an earlier report.
+        await repeat_forever(self.report_state)
 
     async def _store_sockets(self, previous: StoredEntry | None) -> None:
         """Leave the last close of each netfilter socket to the node agent, which uses a thread.
@@ -262,6 +270,19 @@ class NetworkAgent(AgentBase, abc.ABC):
         else:
             self._guard_problem = ""
 
+    def _activate_generation(self, generation: Generation) -> None:
+        """The guard shares the transaction, since libnftables reads the whole table for each."""
+        self.prepare_activation(generation)
+        generation.verify()
+        self.nftables.commits.set_subscribed(is_subscribed=self.always_follows_commits)
+        if self._guard_problem:
+            with contextlib.suppress(NftablesError):
+                generation.activate(self.build_guard(generation.prefix))
+                self._guard_problem = ""
+                return
+            self._install_guard()
+        generation.activate()
+
     def _find_hook_drift(self) -> Iterator[Drift]:
         """Yield the base chains that are foreign or have another hook. This lists all chains."""
         netlink, denial = self.nftables.netlink, self._build_base_chains("").chains
@@ -290,7 +311,8 @@ class NetworkAgent(AgentBase, abc.ABC):
         if scope == "everything":
             _repair_drift(self._find_hook_drift())
         _repair_drift(self.find_table_drift())
-        if self._guard_problem:
+        is_ready = self._loaded.is_set() and not (self._ruleset_outdated or self.failure)
+        if self._guard_problem and (self._generation.active or not is_ready):
             self._install_guard()
         _repair_drift(self._find_routing_drift())
 
@@ -334,16 +356,18 @@ class NetworkAgent(AgentBase, abc.ABC):
             report_progress()
             if self._ruleset_outdated:
                 return
+        if not self._loaded.is_set() and (self.always_follows_commits or not self.serving):
+            self.nftables.commits.set_subscribed(is_subscribed=True)
         if scope == "everything" or not self._loaded.is_set():
             generation.verify()
         if not self._loaded.is_set():
+            report_progress()
             self.guest_table.read()  # The switch then parses only the routes that changed.
             self._loaded.set()
         if not self.serving:
             return
         if not generation.active:
-            self.prepare_activation(generation)
-            generation.activate()
+            self._activate_generation(generation)
         if self.applied_revision != self.revision:
             try:
                 self.save_view()
@@ -354,7 +378,7 @@ class NetworkAgent(AgentBase, abc.ABC):
             self.applied_revision = self.revision
         if scope == "everything":
             generation.delete_abandoned()
-        self.delete_unused_sets(generation, reread=scope == "everything")
+        self.delete_unused_sets(generation, is_audit=scope == "everything")
 
     def _check_view(self) -> None:
         if self.revision < (installed_revision := self.read_applied_view().revision):
@@ -412,7 +436,8 @@ class NetworkAgent(AgentBase, abc.ABC):
                 self._generation.verify()
             except NftablesError as error:
                 return [str(error)]
-        drifts = *self._find_hook_drift(), *self.find_table_drift(), *self._find_routing_drift()
+        hook_drifts = self._find_hook_drift() if self._generation.has_unexpected_hooks else ()
+        drifts = *hook_drifts, *self.find_table_drift(), *self._find_routing_drift()
         problems = [drift.problem for drift in drifts] + self.find_route_problems()
         return [*problems, self._guard_problem] if self._guard_problem else problems
 

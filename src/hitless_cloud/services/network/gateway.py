@@ -30,7 +30,12 @@ from hitless_cloud.services.network.agent import (
     synchronize_routes,
 )
 from hitless_cloud.services.network.generation import ENTRY_CHAIN, Generation
-from hitless_cloud.services.network.health import MAX_DETECTION_S, LinkProber, PeerProber
+from hitless_cloud.services.network.health import (
+    MAX_DETECTION_S,
+    LinkProber,
+    PathFlusher,
+    PeerProber,
+)
 from hitless_cloud.services.network.icmp import ErrorTranslation
 from hitless_cloud.services.network.layout import FlowLayout, build_gateway_base
 from hitless_cloud.services.network.peers import (
@@ -75,8 +80,9 @@ def _write_routes(table: RouteTable, changes: Mapping[str, tuple[NextHop, ...] |
 
 class GatewayNetworkAgent(NetworkAgent):
     own_mac, peer_mac = GATEWAY_MAC, HOST_MAC
-    # Reading back 9,000 guests blocks route changes for about 0.1 s. The audit also deletes the
-    # predecessor's generation, which must not hold a deleted guest's addresses for 5 s.
+    always_follows_commits = True
+    # Reading back the routes blocks their changes. The audit also deletes the predecessor's
+    # generation, which must not hold a deleted guest's addresses for 5 s.
     audit_delay_s = 3.0
 
     def __init__(self, context: ServiceContext, codec: Codec, layout: FlowLayout) -> None:
@@ -104,6 +110,8 @@ class GatewayNetworkAgent(NetworkAgent):
         self._disputed_since: dict[str, float] = {}
         self._listing_hosts: set[str] = set()  # Those that have sent a list of guests.
         self._host_addresses: set[str] = set()  # Tunnel addresses.
+        # For each unreported move of a route, its revision and the previous tunnel address.
+        self._moves: set[tuple[int, str]] = set()
         self._link_problem = ""  # Why this node cannot forward, whatever its routes.
         self._draining = False
         self._superseded = False  # A peer has routes that this node does not receive.
@@ -187,6 +195,9 @@ class GatewayNetworkAgent(NetworkAgent):
             self._set_route(self._replaced_routes.popitem()[1])
         if is_newer:
             for route in state.routes:
+                previous = self._get_routed_host(route.address)
+                if previous and route.tunnel_address not in ("", previous):
+                    self._moves.add((state.revision, previous))
                 self._set_route(route)
             if self.applied_revision == self.revision >= 0 and not self.failure:
                 await self._write_changed_routes()
@@ -233,10 +244,24 @@ class GatewayNetworkAgent(NetworkAgent):
         ):
             await asyncio.sleep(ANNOUNCEMENT_INTERVAL_S)
         elif (revision := self.applied_revision) > self._reported_revision:
+            await self._flush_previous_paths(revision)
             await self.link.call(ReportRoutes(revision))
             self._reported_revision = revision
         else:
             await self.converged.wait(60)
+
+    async def _flush_previous_paths(self, revision: int) -> None:
+        """The report of `revision` ends a source's forwarding, so its packets must arrive first."""
+        if moves := {move for move in self._moves if move[0] <= revision}:
+            with contextlib.closing(PathFlusher()) as flusher:
+                if silent := await flusher.flush_paths({address for _, address in moves}):
+                    _log.warning("packets to %s may be lost: no reply to pings", sorted(silent))
+            self._moves -= moves
+
+    def _get_routed_host(self, address: str) -> str:
+        """Return the tunnel address to which the guest `address` is routed, or ""."""
+        next_hops = self._routes.get(f"{address}/32")
+        return next_hops[0].tunnel_destination if next_hops else ""
 
     def _get_route_changes(self) -> dict[str, tuple[NextHop, ...] | None]:
         return {key: self._routes.get(key) for key in self._changed_destinations}
@@ -304,8 +329,7 @@ class GatewayNetworkAgent(NetworkAgent):
 
     def _follow_listed_guest(self, address: str, tunnel_address: str) -> None:
         """A route stays while its host lists the guest, as a migration's forwarding source does."""
-        next_hops, now = self._routes.get(f"{address}/32"), time.monotonic()
-        routed_host = next_hops[0].tunnel_destination if next_hops else ""
+        routed_host, now = self._get_routed_host(address), time.monotonic()
         replaced = self._replaced_routes.get(address)
         if replaced and replaced.tunnel_address == tunnel_address:
             self._set_route(self._replaced_routes.pop(address))

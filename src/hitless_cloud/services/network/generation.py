@@ -14,7 +14,7 @@ import os
 import re
 import socket
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 
 from hitless_cloud.linux.nftables import Nftables
 from hitless_cloud.linux.nftables_netlink import NftablesError
@@ -77,7 +77,9 @@ class Generation:
         self._verified_commit_count: int | None = None
         self._expected_commit_count = 0  # The last verified one, plus this object's commits.
         self._own_commit_count = 0
+        self._lacks_notifications = True  # That rule out a foreign change since that comparison.
         self._prefetched = Ruleset()
+        self.has_unexpected_hooks = True  # In the table, at the last comparison.
 
     @property
     def is_loaded(self) -> bool:
@@ -153,9 +155,8 @@ class Generation:
     async def prefetch_maps(self, *, includes_rules: bool = False) -> AsyncIterator[None]:
         """Dump large maps in a thread, for the `verify` calls of a block that does not await.
 
-        A dump of 180,000 elements takes a second or more, and beside an idle successor every audit
-        needs one (journal/design/scale.md). With `includes_rules`, many rules are read there too:
-        800,000 take 10 s.
+        A dump of 180,000 elements takes a second or more (journal/design/scale.md). With
+        `includes_rules`, many rules are read there too: 800,000 take 10 s.
         """
         names = [
             name
@@ -167,7 +168,8 @@ class Generation:
         rule_count = sum(len(chain.rules) for chain in chains.values())
         if not includes_rules or rule_count < MIN_PREFETCHED_RULE_COUNT:
             chains = {}
-        if not ((names or chains) and self.has_foreign_commits()):
+        commit_count = self._nftables.netlink.get_commit_count()
+        if not ((names or chains) and self._may_have_foreign_changes(commit_count)):
             yield
             return
         foreign_commit_count, own_commit_count = (
@@ -190,13 +192,21 @@ class Generation:
         commit_count = self._nftables.netlink.get_commit_count()
         if commit_count == self._verified_commit_count:
             return
-        if commit_count != self._expected_commit_count:
-            self._verified = self._prefetched  # Another process may have changed any object.
+        if self._may_have_foreign_changes(commit_count):
+            self._verified = self._prefetched
         self._merge_element_changes()
         installed, loaded, verified = self._reader.list_objects(), self._loaded, self._verified
         unverified = Ruleset(
-            {key: item for key, item in loaded.chains.items() if verified.chains.get(key) != item},
-            {key: item for key, item in loaded.sets.items() if verified.sets.get(key) != item},
+            {
+                key: item
+                for key, item in loaded.chains.items()
+                if verified.chains.get(key) != item or key not in installed.chains
+            },
+            {
+                key: item
+                for key, item in loaded.sets.items()
+                if verified.sets.get(key) != item or key not in installed.sets
+            },
         )
         differences = list(self._reader.find_differences(installed, unverified, verified))
         if self.active:
@@ -204,13 +214,16 @@ class Generation:
         if differences:
             raise NftablesError("; ".join(differences[:5]))
         self._others = self._select_others(installed)
+        hooks = {name: chain.hook for name, chain in installed.chains.items() if chain.hook}
+        self.has_unexpected_hooks = hooks != {n: c.hook for n, c in self._base.chains.items()}
         self._verified = Ruleset(dict(loaded.chains), dict(loaded.sets))
         self._verified_commit_count = self._expected_commit_count = commit_count
+        self._lacks_notifications = False
 
-    def activate(self) -> None:
+    def activate(self, further_commands: Sequence[str] = ()) -> None:
         """Compare, then direct all packets to this generation in one transaction."""
         self.verify()
-        self.commit_without_audit(build_commands(Ruleset(), self._base))
+        self.commit_without_audit([*build_commands(Ruleset(), self._base), *further_commands])
         self.active = True
         self._reader.record_expressions(self._base.chains)
 
@@ -218,7 +231,8 @@ class Generation:
         """Delete the generations of exited processes. An idle successor keeps its own."""
         self.verify()
         for prefix in list(filter(_is_abandoned, self._others)):
-            self.commit_without_audit(build_commands(self._others.pop(prefix), Ruleset()))
+            with contextlib.suppress(NftablesError):  # A foreign chain refers to it.
+                self.commit_without_audit(build_commands(self._others.pop(prefix), Ruleset()))
 
     def delete_unused(self) -> None:
         """Delete the inactive generations of exited processes, which slow every transaction."""
@@ -234,6 +248,13 @@ class Generation:
         self._commit(commands)
         if self._verified_commit_count is not None:
             self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+    def _may_have_foreign_changes(self, commit_count: int) -> bool:
+        """Without the notifications, another process may have changed any object."""
+        if not self._nftables.rule_out_foreign_changes(self.prefix, commit_count):
+            self._lacks_notifications = True
+        is_unknown = self._lacks_notifications or self._verified_commit_count is None
+        return is_unknown and commit_count != self._expected_commit_count
 
     def _read_large_objects(self, map_names: list[str], chains: dict[str, Chain]) -> Ruleset:
         return Ruleset(

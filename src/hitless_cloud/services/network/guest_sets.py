@@ -27,12 +27,12 @@ class GuestSets:
         self.server_addresses: set[str] = set()
         self._netlink = netlink
         self._saved_flows = SavedFlows(Path(runtime_directory, "network-flows"), netlink)
-        self._unused_sets: list[str] = []
+        self._has_unused_sets = False
 
     def create_sets(self, generation: Generation, ports: Mapping[str, Port]) -> None:
         """Create the missing sets, restore lost content, and mark the servers."""
         installed_sets = self._netlink.list_sets(TABLE_ID)
-        self._unused_sets = replies.list_unused_sets(installed_sets, ports)
+        self._has_unused_sets = bool(replies.list_unused_sets(installed_sets, ports))
         if commands := replies.build_set_commands(installed_sets, ports):
             generation.commit_without_audit(commands)
         marked = {
@@ -82,14 +82,18 @@ class GuestSets:
         return bool(inherited)
 
     def delete_unused_sets(
-        self, generation: Generation, ports: Mapping[str, Port], *, reread: bool
+        self, generation: Generation, ports: Mapping[str, Port], *, is_audit: bool
     ) -> None:
-        if reread:
-            self._unused_sets = replies.list_unused_sets(self._netlink.list_sets(TABLE_ID), ports)
-        for name in list(self._unused_sets):
-            with contextlib.suppress(NftablesError):  # Another generation still refers to it.
-                generation.commit_without_audit([f"delete set {TABLE} {name}"])
-                self._unused_sets.remove(name)
+        """Another generation may refer to them, so beside one only an audit makes the attempt.
+
+        A failed transaction blocks for an RCU grace period (journal/design/serial-path.md).
+        """
+        if is_audit or (self._has_unused_sets and not generation.needs_audit()):
+            names = replies.list_unused_sets(self._netlink.list_sets(TABLE_ID), ports)
+            self._has_unused_sets = False
+            if commands := [f"delete set {TABLE} {name}" for name in names]:
+                with contextlib.suppress(NftablesError):
+                    generation.commit_without_audit(commands)
 
     def save_flows(self, port: Port) -> None:
         """Save a server's sets, or restore them if another program has emptied them."""

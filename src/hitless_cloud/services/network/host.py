@@ -80,6 +80,13 @@ class HostNetworkAgent(NetworkAgent):
         self.tasks.spawn(repeat_forever(self._detect_arrivals))
         await super().prepare()
 
+    async def register(self, *, sole: bool) -> None:
+        """A sole agent starts whatever the answer, so a loaded one need not wait for the commit."""
+        if sole and self._loaded.is_set():
+            self.begin_sole_registration()
+        else:
+            await super().register(sole=sole)
+
     async def start(self, stored: Mapping[str, StoredEntry]) -> None:
         self._uplinks = self._read_uplinks()
         if self.revision < 0:
@@ -93,6 +100,7 @@ class HostNetworkAgent(NetworkAgent):
             SOCKET_NAME,
             {ConnectPort: self._connect_port, ListPorts: self._list_ports},
         )
+        await self.wait_for_sole_registration()
 
     async def stop(self) -> None:
         self.listener.close()
@@ -138,8 +146,8 @@ class HostNetworkAgent(NetworkAgent):
         if self._ports and not replies.is_filter_recording(self.nftables.netlink, prefixes):
             generation.commit_without_audit(replies.build_incomplete_commands(self._ports))
 
-    def delete_unused_sets(self, generation: Generation, *, reread: bool) -> None:
-        self._sets.delete_unused_sets(generation, self._ports, reread=reread)
+    def delete_unused_sets(self, generation: Generation, *, is_audit: bool) -> None:
+        self._sets.delete_unused_sets(generation, self._ports, is_audit=is_audit)
 
     async def receive_state(self) -> None:
         state = await self.link.call(WatchPorts(self.revision))

@@ -64,6 +64,8 @@ class RevisionExchange:
         guest_lists: dict[str, bytes] = {}
         peers = set(addresses) - {self._address}
         self._known_peers |= peers
+        for address in self._announcements.keys() - peers:  # A removed node is about to withdraw.
+            del self._announcements[address]
         strangers = set()
         for address in peers:
             self._send(_ANNOUNCEMENT.pack(_FORMAT_VERSION, revision, is_healthy), address)

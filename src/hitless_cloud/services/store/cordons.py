@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from hitless.database.client import Connection
+from hitless.database.connection import quote_literal
 from hitless_cloud.services.store import transactions
 from hitless_cloud.services.store.transactions import HOST_LOCK_KEY_SQL, SUPPRESS_NOTIFY_CALL
 
@@ -11,8 +12,7 @@ from hitless_cloud.services.store.transactions import HOST_LOCK_KEY_SQL, SUPPRES
 # keep their order.
 _SET_CORDONS_SQL = f"""
 SELECT set_cordon({HOST_LOCK_KEY_SQL}, name, owner, is_cordoned, is_preferred) FROM (
-    SELECT * FROM unnest($1::text[], $2::text[], $3::boolean[], $4::boolean[])
-    WITH ORDINALITY _ (name, owner, is_cordoned, is_preferred, ordinal)
+    SELECT * FROM (VALUES {{rows}}) _ (name, owner, is_cordoned, is_preferred, ordinal)
     WHERE {SUPPRESS_NOTIFY_CALL} = 'on' ORDER BY name, ordinal
 ) changes"""
 
@@ -24,18 +24,25 @@ class CordonChange(NamedTuple):
     is_preferred: bool | None = None  # None keeps the host's preference.
 
 
-def format_cordon_locks(changes: Sequence[CordonChange], *, are_hosts: bool) -> str:
-    """The drain of another node changes which routes are confirmed, so it locks the ledger."""
+def format_cordon_changes(changes: Sequence[CordonChange], *, are_hosts: bool) -> str:
+    """Return a transaction's `first_sql`. It can lock nothing afterwards.
+
+    The drain of another node changes which routes are confirmed, so it locks the ledger.
+    """
+    lock_sql = transactions.EXCLUSIVE_LOCK_SQL
     if are_hosts:
-        return transactions.format_claim_locks(change.node for change in changes)
-    return transactions.EXCLUSIVE_LOCK_SQL
+        lock_sql = transactions.format_claim_locks(change.node for change in changes)
+    rows = (
+        f"({quote_literal(node)}, {quote_literal(owner)}, {is_cordoned},"
+        f" {'NULL::boolean' if is_preferred is None else is_preferred}, {ordinal})"
+        for ordinal, (node, owner, is_cordoned, is_preferred) in enumerate(changes)
+    )
+    return f"{lock_sql}; {_SET_CORDONS_SQL.format(rows=', '.join(rows))}"
 
 
-async def set_cordons(
+def notify_at_commit(
     connection: Connection, changes: Sequence[CordonChange], *, are_hosts: bool
 ) -> None:
-    """The transaction must hold `format_cordon_locks`, and can lock nothing afterwards."""
-    await connection.execute(_SET_CORDONS_SQL, *map(list, zip(*changes, strict=True)))
     connection.commit_notifications.append((transactions.LEDGER_CHANNEL, [transactions.HOSTS_KEY]))
     if not are_hosts:
         keys = [transactions.ROUTES_KEY, *(change.node for change in changes)]

@@ -18,6 +18,8 @@ from hitless_cloud.services.messages import (
     SecurityRule,
 )
 from hitless_cloud.services.store.history import IS_RECOVERING_SQL
+from hitless_cloud.services.store.migration_state import AHEAD_PHASES
+from hitless_cloud.services.store.migrations import AHEAD_PHASES_SQL
 from hitless_cloud.services.store.routes import AWAITS_ROUTE_SQL
 from hitless_cloud.services.store.transactions import ROUTES_KEY
 from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
@@ -47,6 +49,10 @@ _IS_IDLE = "(g.state = 'exited' AND g.migration_id IS NULL)"
 
 _MAY_RUN_ELSEWHERE = f"({IS_RECOVERING_SQL} OR {build_unverified_sql('g.volume_id')})"
 
+_AGENT_PHASE = "CASE m.phase {} ELSE m.phase END".format(
+    " ".join(f"WHEN '{stored}' THEN '{visible}'" for stored, visible in AHEAD_PHASES.items())
+)
+
 _HOST_STATE_SQL = f"""
 SELECT json_build_object(
     'revision', desired_revision,
@@ -59,8 +65,8 @@ SELECT json_build_object(
                           WHEN g.state = 'starting' THEN 'starting' ELSE 'running' END,
             'migration', CASE WHEN m.id IS NOT NULL THEN json_build_object(
                 'migration_id', m.id,
-                'phase', CASE WHEN g.deleted AND m.phase IN ('preparing', 'copying')
-                              THEN 'aborting' ELSE m.phase END,
+                'phase', CASE WHEN g.deleted AND {_AGENT_PHASE} IN ('preparing', 'copying')
+                              THEN 'aborting' ELSE {_AGENT_PHASE} END,
                 'source', m.source, 'destination', m.destination,
                 'destination_address',
                     (SELECT migration_address FROM nodes WHERE name = m.destination),
@@ -69,7 +75,12 @@ SELECT json_build_object(
         FROM {_HOST_GUESTS} AND NOT {AWAITS_ROUTE_SQL}
         AND NOT (g.state = 'starting' AND {_MAY_RUN_ELSEWHERE}) ORDER BY g.key),
     'erased_volumes', ARRAY(
-        SELECT {_VOLUME_JSON} FROM volumes v WHERE deleted AND erasing_host = $1))
+        SELECT {_VOLUME_JSON} FROM volumes v WHERE deleted AND erasing_host = $1),
+    'ahead_migration_ids', ARRAY(
+        SELECT m.id FROM guests g, LATERAL (
+            SELECT id FROM migrations WHERE id = g.migration_id AND phase = ANY ({AHEAD_PHASES_SQL})
+            OFFSET 0) m
+        WHERE g.host = $1 AND g.migration_id IS NOT NULL))
 FROM node_state WHERE name = $1"""
 
 _GATEWAYS_JSON = """ARRAY(

@@ -19,8 +19,8 @@ from hitless_cloud.compat import cap
 from hitless_cloud.compat.registry import VERSION_CHANNEL
 from hitless_cloud.services.messages import REVISION_STEP
 from hitless_cloud.services.store import unverified_exits, unverified_volumes
-from hitless_cloud.services.store.migration_state import UNROUTED
-from hitless_cloud.services.store.migrations import cancel_reservations
+from hitless_cloud.services.store.migration_state import AHEAD_PHASES, UNROUTED
+from hitless_cloud.services.store.migrations import cancel_migrations
 from hitless_cloud.services.store.transactions import change_ledger
 
 CHECK_INTERVAL_S = 1.0
@@ -120,7 +120,8 @@ async def _rebase_locked(connection: Connection, private_network: str, seen_revi
         revision = await connection.fetchval(_BASE_REVISION_SQL, seen_revision)
         for sql in _REBASE_STATEMENTS:
             await connection.execute(sql, revision)
-        await cancel_reservations(change, "the database was restored")  # A drain reserves again.
+        # A drain reserves again.
+        await cancel_migrations(change, ["reserved", *AHEAD_PHASES], "the database was restored")
         await connection.execute(unverified_volumes.HOLD_VOLUMES_SQL)
         # The lost guests have the next addresses, also those on a host that reports late. With
         # exactly half, the next recovery would return to them.

@@ -44,7 +44,8 @@ SELECT json_build_object(
     'name', name, 'rack', rack, 'pool', n.pool, 'memory_mib', n.memory_mib,
     'claimed_mib', (
         SELECT coalesce(sum(memory_mib), 0) FROM guests g WHERE host = n.name AND {HOLDS_CLAIM})
-        + (SELECT coalesce(sum(memory_mib), 0) FROM guests WHERE spare_host = n.name),
+        + (SELECT coalesce(sum(memory_mib), 0) FROM guests g
+           WHERE spare_host = n.name AND NOT {IS_PROBE}),
     'cordons', CASE WHEN removed THEN '{{removed}}' ELSE cordons END,
     'preferred', preferred, 'revision', ledger_revision,
     'migration_mib_per_s', migration_mib_per_s, 'rack_uplink_mib_per_s', rack_uplink_mib_per_s,
@@ -85,7 +86,7 @@ WITH required AS MATERIALIZED (
 SELECT ARRAY(
     SELECT node FROM (
         SELECT node, component, bool_or(reachable) OR $3 AS reachable FROM member_status
-        WHERE $1::text[] IS NULL OR node = ANY ($1) GROUP BY 1, 2
+        WHERE {is_selected} GROUP BY 1, 2
     ) components
     GROUP BY node HAVING bool_and(reachable) AND array_agg(component) @> (TABLE required)
     INTERSECT SELECT name FROM nodes WHERE role = 'host' AND NOT removed)"""
@@ -135,8 +136,13 @@ async def list_responsive_hosts(
 ) -> list[str]:
     """Return the hosts in `names` that can start a guest. None means all."""
     selected = None if names is None else list(names)
+    # Two statements, since a plan for both cases would scan all members.
+    is_selected = "$1::text[] IS NULL" if names is None else "node = ANY ($1)"
     hosts: list[str] = await connection.fetchval(
-        _RESPONSIVE_HOSTS_SQL, selected, _HOST_COMPONENTS, ignores_heartbeats
+        _RESPONSIVE_HOSTS_SQL.format(is_selected=is_selected),
+        selected,
+        _HOST_COMPONENTS,
+        ignores_heartbeats,
     )
     return hosts
 

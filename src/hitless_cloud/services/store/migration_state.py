@@ -6,6 +6,12 @@
         v           v          v      v
         +-----------+------- aborted -+
 
+From cap 5 on, a copy can start ahead of its drain. It aborts like the phase that agents see.
+
+    reserved -> preparing_ahead -> copying_ahead -> idle_ahead
+                      |                 |              |
+                  preparing          copying        copying         at `start`
+
 The transitions are pure; `migrations.py` stores their result and its effects on the ledger.
 """
 
@@ -14,7 +20,14 @@ from typing import Literal
 
 from hitless_cloud.services.messages import AbortReason, MigrationPhase, MigrationReport
 
-Phase = Literal["reserved"] | MigrationPhase  # Agents do not see a reservation.
+AheadPhase = Literal["preparing_ahead", "copying_ahead", "idle_ahead"]
+Phase = Literal["reserved"] | AheadPhase | MigrationPhase  # Agents do not see a reservation.
+AHEAD_PHASES: dict[Phase, MigrationPhase] = {  # What agents see of each.
+    "preparing_ahead": "preparing",
+    "copying_ahead": "copying",
+    "idle_ahead": "copying",
+}
+COPY_AHEAD_VERSION = 5
 _FINAL_PHASES = ("completed", "aborted")
 _MAX_DETAIL_LENGTH = 1000
 # Notes in `detail`, which no report replaces during an abort. The driver's interface freezes
@@ -56,9 +69,21 @@ class MigrationRow:
         )
         return is_open and _POWERED_OFF_NOTE not in self.detail
 
-    def start(self, link_mib_per_s: float, max_throttle_ratio: float) -> None:
+    @property
+    def is_ahead(self) -> bool:
+        return self.phase in AHEAD_PHASES
+
+    @property
+    def _agent_phase(self) -> Phase:
+        return AHEAD_PHASES.get(self.phase, self.phase)
+
+    def start_ahead(self, link_mib_per_s: float) -> None:
         if self.phase == "reserved":
-            self.phase = "preparing"
+            self.phase, self.link_mib_per_s = "preparing_ahead", link_mib_per_s
+
+    def start(self, link_mib_per_s: float, max_throttle_ratio: float) -> None:
+        if self.phase == "reserved" or self.is_ahead:
+            self.phase = AHEAD_PHASES.get(self.phase, "preparing")
             self.link_mib_per_s = link_mib_per_s
             self.max_throttle_ratio = max_throttle_ratio
 
@@ -66,8 +91,8 @@ class MigrationRow:
         """Abort at once if the source was never told to copy; otherwise only it can decide."""
         if self.phase == "reserved":
             self.source_finished = self.destination_finished = True
-        if self.phase in ("reserved", "preparing", "copying"):
-            self.phase = "aborting" if self.phase == "copying" else "aborted"
+        if self._agent_phase in ("reserved", "preparing", "copying"):
+            self.phase = "aborting" if self._agent_phase == "copying" else "aborted"
             self.reason, self.detail = reason, detail
 
     def apply_report(self, host: str, report: MigrationReport, *, has_exited: bool = False) -> None:
@@ -84,8 +109,10 @@ class MigrationRow:
         if is_source:
             self.copied_mib = max(self.copied_mib, report.copied_mib)
         match report.status:
-            case "listening" if not is_source and self.phase == "preparing":
-                self.phase = "copying"
+            case "listening" if not is_source and self._agent_phase == "preparing":
+                self.phase = "copying_ahead" if self.is_ahead else "copying"
+            case "listening" if is_source and self.phase == "copying_ahead":
+                self.phase = "idle_ahead"
             case "switched" if self._can_switch(is_source):
                 self.phase, self.reason, self.detail = "switched", "", detail
             case "switched" if is_source and self.phase in ("switched", "completed"):
@@ -94,6 +121,8 @@ class MigrationRow:
                 self.request_abort(report.reason or "failed", detail)
                 if is_source and self.phase == "aborting":
                     self._end_abort(is_confirmed=not has_exited)
+                elif report.reason == "cancelled" and self.phase == "aborting":
+                    self._end_abort(is_confirmed=True)  # The destination has discarded its copy.
             # In "switched", the source has finished an abort that the destination overruled.
             case "finished" if self.phase in _FINAL_PHASES or (
                 is_source and self.phase == "switched"
@@ -117,6 +146,20 @@ class MigrationRow:
             if self.phase == "aborting":
                 self._end_abort(is_confirmed=False)
 
+    def release_host(self, host: str) -> None:
+        """Abort, and stop waiting for the unreachable `host` once the outcome is certain.
+
+        Repeat this until the migration has finished. If `host` returns, it asks for the outcome.
+        """
+        self.request_abort("failed", f"host {host} is unreachable")
+        if self.phase == "aborting":
+            return
+        if host == self.source:
+            self.source_finished = True
+        # Until the route has moved, the destination may lack rules that the source enforces.
+        elif not self.may_have_switched and self.route_revision != UNROUTED:
+            self.destination_finished = True
+
     def _end_abort(self, *, is_confirmed: bool) -> None:
         if not is_confirmed and self.may_have_switched:
             self.detail += _UNCONFIRMED_NOTE
@@ -126,4 +169,6 @@ class MigrationRow:
     def _can_switch(self, is_source: bool) -> bool:
         # A source that lost power reports an abort even if it had sent its decision. The
         # destination runs the guest only on that decision, so its report outranks the source's.
-        return self.phase in ("copying", "aborting") or (self.phase == "aborted" and not is_source)
+        # A copy ahead has switched if the database has lost its release.
+        phase = self._agent_phase
+        return phase in ("copying", "aborting") or (phase == "aborted" and not is_source)

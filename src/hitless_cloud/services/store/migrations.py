@@ -8,7 +8,8 @@ from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
 import asyncpg
 
 from hitless.database.connection import quote_array
-from hitless_cloud.services.store.migration_state import UNROUTED, MigrationRow
+from hitless_cloud.services.messages import MigrationReport
+from hitless_cloud.services.store.migration_state import AHEAD_PHASES, UNROUTED, MigrationRow, Phase
 from hitless_cloud.services.store.routes import CONFIRMED_REVISION_SQL
 from hitless_cloud.services.store.transactions import LEDGER_CHANNEL, LedgerChange
 
@@ -17,6 +18,7 @@ _STATE_NAMES = _FIELD_NAMES[_FIELD_NAMES.index("phase") :]
 SELECT_MIGRATIONS_SQL = (
     f"SELECT {', '.join(_FIELD_NAMES).replace('guest_id', 'guest_id::text')} FROM migrations"
 )
+AHEAD_PHASES_SQL = quote_array(AHEAD_PHASES)
 
 # Until this holds, the route names the source, whose rules filter what it forwards.
 _HAS_SOURCE_RULES = """CASE WHEN host = destination
@@ -36,14 +38,27 @@ SELECT m.*, deleted, state = 'running' AND migratable AND NOT deleted, {_HAS_SOU
 FROM g LEFT JOIN LATERAL (
     {SELECT_MIGRATIONS_SQL} WHERE migration_id IS NOT NULL AND id = migration_id AND NOT finished
     FOR NO KEY UPDATE) m ON true"""
+UNREGISTERED_SQL = """ARRAY(
+    SELECT sender FROM unnest((SELECT {}::text[])) sender
+    WHERE sender IS NOT NULL AND (SELECT node FROM members WHERE incarnation = sender) IS NULL)"""
+_LOCK_GUESTS_SQL = f"""
+SELECT locked.*, {UNREGISTERED_SQL.format("$2")} AS unregistered
+FROM (SELECT) _ LEFT JOIN ({_LOCK_SQL.format("SELECT $1::uuid[]")}) locked ON true"""
 _MIGRATING_GUESTS_SQL = "SELECT ARRAY(SELECT guest_id FROM migrations WHERE NOT finished AND {})"
 
-# An exit that the source has reported, and that is still deferred, was this migration's switch.
 _SAVED_NAMES = ["id", "finished", *_STATE_NAMES]
+_SQL_TYPES: dict[object, str] = {bool: "boolean", int: "bigint", float: "float8"}
+_FIELD_TYPES = {field.name: field.type for field in dataclasses.fields(MigrationRow)}
+_SAVED_TYPES = [
+    _SQL_TYPES.get(_FIELD_TYPES.get(name, bool), "text") for name in ("has_switched", *_SAVED_NAMES)
+]
+_SAVED_ARRAYS = [f"(SELECT ${index}::{name}[])" for index, name in enumerate(_SAVED_TYPES, 1)]
+# An exit that the source has reported, and that is still deferred, was this migration's switch.
 _SAVE_SQL = f"""
 WITH saved AS (
     UPDATE migrations m SET {", ".join(f"{name} = r.{name}" for name in _SAVED_NAMES[1:])}
-    FROM unnest({{}}) r (has_switched, {", ".join(_SAVED_NAMES)}) WHERE m.id = r.id
+    FROM unnest({", ".join(_SAVED_ARRAYS)})
+        r (has_switched, {", ".join(_SAVED_NAMES)}) WHERE m.id = r.id
     RETURNING guest_id, has_switched, r.finished
 ), cancelled AS (
     DELETE FROM unverified_exits WHERE id IN (SELECT guest_id FROM saved WHERE has_switched))
@@ -56,9 +71,6 @@ UPDATE guests SET
     state = CASE WHEN has_switched THEN 'running' ELSE state END,
     migration_id = CASE WHEN NOT finished THEN migration_id END
 FROM saved WHERE (finished OR has_switched) AND id = guest_id"""
-_SQL_TYPES: dict[object, str] = {bool: "boolean", int: "bigint", float: "float8"}
-_FIELD_TYPES = {field.name: field.type for field in dataclasses.fields(MigrationRow)}
-_SAVED_TYPES = [_SQL_TYPES.get(_FIELD_TYPES.get(name, bool), "text") for name in _SAVED_NAMES]
 
 # The rows that `LockedMigration.follow_route` would change.
 _IS_DUE = f"""phase = 'switched' AND (
@@ -66,7 +78,15 @@ _IS_DUE = f"""phase = 'switched' AND (
         THEN destination_finished OR {_HAS_SOURCE_RULES}
         ELSE route_revision <= {CONFIRMED_REVISION_SQL} END
     FROM guests WHERE id = guest_id)"""
-HAS_DUE_MIGRATIONS_SQL = f"EXISTS (SELECT FROM migrations WHERE NOT finished AND {_IS_DUE})"
+
+
+def build_unfinished_exists_sql(condition_sql: str) -> str:
+    """The order selects the partial index. With many open migrations, EXISTS would scan all."""
+    return f"""((SELECT guest_id FROM migrations WHERE NOT finished AND {condition_sql}
+        ORDER BY guest_id LIMIT 1) IS NOT NULL)"""
+
+
+HAS_DUE_MIGRATIONS_SQL = build_unfinished_exists_sql(_IS_DUE)
 
 
 @dataclasses.dataclass
@@ -77,6 +97,18 @@ class LockedMigration(MigrationRow):
     is_guest_movable: bool = False
     has_source_rules: bool = False  # The destination has applied the rules that the source has.
     confirmed_route_revision: int = -1
+
+    def cancel_if_immovable(self) -> None:
+        """Call before a start, since the guest may have changed after its reservation."""
+        if (self.phase == "reserved" or self.is_ahead) and not self.is_guest_movable:
+            self.request_abort("cancelled", "the guest was deleted or pinned, or has exited")
+
+    def apply_report(self, host: str, report: MigrationReport, *, has_exited: bool = False) -> None:
+        is_own_host = host in (self.source, self.destination)
+        if self.is_guest_deleted and report.status == "aborted" and is_own_host:
+            # Its source has destroyed it first, and takes its absence for a failure.
+            self.request_abort("cancelled", "the guest was deleted")
+        super().apply_report(host, report, has_exited=has_exited)
 
     def follow_route(self) -> bool:
         """Complete the migration once its route is confirmed. Return whether to move the route."""
@@ -96,9 +128,15 @@ class LockedMigration(MigrationRow):
 _LOCKED_FIELD_COUNT = len(dataclasses.fields(LockedMigration))
 
 
-async def lock_guests(change: LedgerChange, guest_ids: Iterable[object]) -> list[asyncpg.Record]:
-    """Lock every guest that the transaction may change, and return rows for `edit_locked`."""
-    return await change.connection.fetch(_LOCK_SQL.format("SELECT $1::uuid[]"), list(guest_ids))
+async def lock_guests(
+    change: LedgerChange, guest_ids: Iterable[object], incarnations: Iterable[str | None] = ()
+) -> tuple[list[asyncpg.Record], set[str]]:
+    """Lock every guest that the transaction may change.
+
+    Returns rows for `edit_locked`, and those of `incarnations` that are not registered.
+    """
+    rows = await change.connection.fetch(_LOCK_GUESTS_SQL, list(guest_ids), list(incarnations))
+    return [row for row in rows if row["locked_id"]], set(rows[0]["unregistered"])
 
 
 async def lock_migrations(
@@ -134,6 +172,7 @@ async def edit_migrations(
     previous = {key: copy.copy(migration) for key, migration in migrations.items()}
     yield migrations
     if sql := _record_transitions(change, previous, migrations):
+        await change.connection.prepare_calls()
         await change.connection.execute(sql)
 
 
@@ -145,23 +184,23 @@ async def edit_migration(
         yield migrations.get(migration_id)
 
 
-async def cancel_reservations(change: LedgerChange, detail: str) -> None:
-    """Abort every migration that has not started."""
+async def cancel_migrations(change: LedgerChange, phases: Iterable[Phase], detail: str) -> None:
+    """Abort every migration that is in one of `phases`."""
     rows = await change.connection.fetch(
-        "SELECT id FROM migrations WHERE NOT finished AND phase = 'reserved'"
+        "SELECT id FROM migrations WHERE NOT finished AND phase = ANY ($1)", list(phases)
     )
     async with edit_migrations(change, (row[0] for row in rows)) as migrations:
         for migration in migrations.values():
             migration.request_abort("cancelled", detail)
 
 
-async def advance_due_migrations(change: LedgerChange) -> bool:
+async def advance_due_migrations(change: LedgerChange) -> None:
     """Move the routes that waited for a destination's rules, and complete the confirmed ones.
 
-    Returns whether any was due. No later statement may use a migration or a guest.
+    No later statement may use a migration or a guest.
     """
-    with edit_locked(change, await _lock_matching(change, _IS_DUE)) as migrations:
-        return bool(migrations)
+    with edit_locked(change, await _lock_matching(change, _IS_DUE)):
+        pass
 
 
 async def _lock_matching(
@@ -177,6 +216,20 @@ def _decode_migrations(rows: Iterable[asyncpg.Record]) -> dict[str, LockedMigrat
         for row in rows
         if row["id"] is not None
     }
+
+
+def _notify_hosts(
+    change: LedgerChange, previous: LockedMigration, current: LockedMigration
+) -> None:
+    hosts = (current.source, current.destination)
+    if previous.phase == "reserved" and current.finished and previous.is_guest_movable:
+        change.changed_hosts.update(hosts)  # No agent has seen a reservation that ends as one.
+        return
+    change.guest_notified_hosts.update(hosts)
+    if current.phase in ("completed", "aborted") and current.phase != previous.phase:
+        change.notified_hosts.update(hosts)  # One port is deleted, and the other not incoming.
+    elif previous.phase in ("reserved", "aborted"):  # Its port is new, or its abort overruled.
+        change.notified_hosts.add(current.destination)
 
 
 def _record_transitions(
@@ -197,16 +250,11 @@ def _record_transitions(
             saved_values.append(
                 [has_switched, *(getattr(migration, name) for name in _SAVED_NAMES)]
             )
-        if has_switched or migration.finished:
+        if has_switched or migration.finished or migration.phase == "idle_ahead" != previous.phase:
             change.connection.commit_notifications.append((LEDGER_CHANNEL, [key]))
         if migration.phase != previous.phase or migration.finished:
-            # No agent has seen a reservation that ends as one.
-            is_hidden = (
-                previous.phase == "reserved" and migration.finished and previous.is_guest_movable
-            )
-            hosts = change.changed_hosts if is_hidden else change.notified_hosts
-            hosts.update((migration.source, migration.destination))
+            _notify_hosts(change, previous, migration)
     if not saved_values:
         return ""
-    columns = zip(zip(*saved_values, strict=True), ["boolean", *_SAVED_TYPES], strict=True)
-    return _SAVE_SQL.format(", ".join(quote_array(*column) for column in columns))
+    columns = zip(zip(*saved_values, strict=True), _SAVED_TYPES, strict=True)
+    return change.connection.format_call(_SAVE_SQL, *(quote_array(*column) for column in columns))

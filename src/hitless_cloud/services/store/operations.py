@@ -4,13 +4,18 @@ Call one changing operation in a transaction, and before any write to `nodes`: t
 comes first in the lock order. Reading operations take no lock.
 """
 
-from collections.abc import Collection
+import contextlib
+from collections.abc import AsyncIterator, Collection, Mapping
 from typing import Literal
 
 from hitless.database.client import Connection, Database
 from hitless.placement.model import Host
 from hitless_cloud.services.store import ledger, migrations
-from hitless_cloud.services.store.migration_state import MigrationRow
+from hitless_cloud.services.store.migration_state import (
+    AHEAD_PHASES,
+    COPY_AHEAD_VERSION,
+    MigrationRow,
+)
 from hitless_cloud.services.store.migrations import edit_migration, edit_migrations
 from hitless_cloud.services.store.transactions import SHARED_LOCK_SQL, LedgerChange, change_ledger
 
@@ -19,6 +24,7 @@ MigrationLimits = dict[str, tuple[float, float]]  # link_mib_per_s and max_throt
 # A condition with OR would use a bitmap scan, which never marks an index's dead entries.
 _LIST_MIGRATIONS_SQL = f"""
 {migrations.SELECT_MIGRATIONS_SQL} WHERE NOT finished
+    AND (SELECT {ledger.IS_PROBE} FROM guests g WHERE g.id = guest_id) IS NOT TRUE
 UNION ALL {migrations.SELECT_MIGRATIONS_SQL} WHERE finished AND id = ANY ($1) ORDER BY id"""
 
 _GET_MIGRATIONS_SQL = f"""
@@ -47,6 +53,10 @@ WITH released AS (
 SELECT id FROM released"""
 
 
+class CopyAheadRefusedError(Exception):
+    pass
+
+
 async def set_preferred(connection: Connection, hosts: Collection[str]) -> None:
     async with change_ledger(connection, SHARED_LOCK_SQL) as change:
         rows = await connection.fetch(
@@ -65,9 +75,35 @@ async def get_host(connection: Connection, name: str) -> Host | None:
 async def start_migrations(change: LedgerChange, limits: MigrationLimits) -> None:
     with migrations.edit_locked(change, await migrations.lock_migrations(change, limits)) as rows:
         for row in rows.values():
-            if row.phase == "reserved" and not row.is_guest_movable:
-                row.request_abort("cancelled", "the guest was deleted or pinned, or has exited")
+            row.cancel_if_immovable()
             row.start(*limits[row.id])
+
+
+async def find_copy_ahead_obstacle(connection: Connection) -> str:
+    cap = await connection.fetchval("SELECT cap FROM version_state")
+    is_supported = cap >= COPY_AHEAD_VERSION
+    return "" if is_supported else f"the version cap is {cap}, and it needs {COPY_AHEAD_VERSION}"
+
+
+async def start_copies_ahead(change: LedgerChange, rates_mib_per_s: Mapping[str, float]) -> None:
+    """The ledger's lock orders the check of the cap with `cancel_unsupported_copies`."""
+    if obstacle := await find_copy_ahead_obstacle(change.connection):
+        raise CopyAheadRefusedError(obstacle)
+    locked = await migrations.lock_migrations(change, rates_mib_per_s)
+    with migrations.edit_locked(change, locked) as rows:
+        for row in rows.values():
+            row.cancel_if_immovable()
+            row.start_ahead(rates_mib_per_s[row.id])
+
+
+@contextlib.asynccontextmanager
+async def cancel_unsupported_copies(connection: Connection) -> AsyncIterator[None]:
+    """Abort the copies ahead if the block lowers the cap to a format that cannot express them."""
+    was_supported = not await find_copy_ahead_obstacle(connection)
+    yield
+    if was_supported and (obstacle := await find_copy_ahead_obstacle(connection)):
+        async with change_ledger(connection) as change:
+            await migrations.cancel_migrations(change, AHEAD_PHASES, obstacle)
 
 
 async def cancel_migration(connection: Connection, migration_id: str) -> None:
@@ -82,7 +118,7 @@ async def cancel_migration(connection: Connection, migration_id: str) -> None:
 async def list_migrations(
     connection: Connection | Database, migration_ids: Collection[str] = ()
 ) -> list[MigrationRow]:
-    """Return every unfinished migration, and those in `migration_ids`."""
+    """Return every unfinished migration of a tenant's guest, and those in `migration_ids`."""
     return [
         MigrationRow(*row)
         for row in await connection.fetch(_LIST_MIGRATIONS_SQL, list(migration_ids))
@@ -99,7 +135,7 @@ def get_migration_state(
 ) -> Literal["reserved", "running", "completed", "aborted"]:
     if row.finished:
         return "completed" if row.phase == "completed" else "aborted"
-    return "reserved" if row.phase == "reserved" else "running"
+    return "reserved" if row.phase == "reserved" or row.is_ahead else "running"
 
 
 async def remove_host(connection: Connection, host: str, *, powered_off: bool) -> list[str]:

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from hitless.database.client import Connection
-from hitless_cloud.services.store import ledger
+from hitless_cloud.services.store import ledger, operations
 from hitless_cloud.services.store.ledger import PROBE_POOL_PREFIX
 from hitless_cloud.services.store.routes import CONFIRMED_REVISION_SQL
 from hitless_cloud.services.store.transactions import (
@@ -24,6 +24,19 @@ WHERE id = $1 AND state = 'pending' AND NOT deleted AND EXISTS (
     SELECT FROM nodes JOIN node_state USING (name)
     WHERE name = $2 AND cordons = '{}' AND NOT removed)
 RETURNING id"""
+
+# Like `_PLACE_SQL`, it claims no memory. A quarter of the link leaves the rest to the drains.
+_RESERVE_SQL = """
+WITH g AS (
+    UPDATE guests SET spare_host = $3, migration_id = $1
+    WHERE id = $2 AND state = 'running' AND NOT deleted AND migration_id IS NULL AND EXISTS (
+        SELECT FROM nodes JOIN node_state USING (name)
+        WHERE name = $3 AND cordons = '{}' AND NOT removed)
+    RETURNING id, host)
+INSERT INTO migrations (id, guest_id, source, destination, phase, reason,
+                        source_finished, destination_finished, finished)
+SELECT $1, id, host, $3, 'reserved', '', false, false, false FROM g
+RETURNING (SELECT min(migration_mib_per_s) / 4 FROM nodes WHERE name IN (source, destination))"""
 
 # As the API does it: a live server without a guest would shorten a page of the list.
 _DELETE_SQL = """
@@ -74,6 +87,17 @@ async def place_guest(connection: Connection, guest_id: str, host: str) -> bool:
         change.routed_guest_ids.add(guest_id)
         change.notified_hosts.add(host)
         return True
+
+
+async def start_migration(
+    connection: Connection, migration_id: str, guest_id: str, destination: str
+) -> bool:
+    """Return False if the guest is not running, or `destination` is cordoned."""
+    async with change_ledger(connection, format_claim_locks([destination], [guest_id])) as change:
+        rows = await connection.fetch(_RESERVE_SQL, migration_id, guest_id, destination)
+        if rows:
+            await operations.start_migrations(change, {migration_id: (rows[0][0], 0)})
+        return bool(rows)
 
 
 async def delete_guests(connection: Connection, guest_ids: Collection[str] | None) -> None:

@@ -1,18 +1,23 @@
-"""Records agents' reports, many in one transaction. A host can change only its own guests."""
+"""Records agents' reports, many in one transaction. A host can change only its own guests.
+
+The statement that takes a report's locks also verifies that its sender is registered.
+"""
 
 import contextlib
 import dataclasses
 import uuid
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import asyncpg
 
-from hitless.database.client import BARRIER_CALL, Database
+from hitless.database.client import UNCONFIRMED_COMMIT_CALL, Database
 from hitless.rpc.batcher import Batcher
 from hitless.rpc.tasks import TaskSet
 from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
 from hitless_cloud.services.messages import (
     EventKind,
+    GuestEvent,
     GuestReport,
     MigrationReport,
     ReportGuests,
@@ -21,7 +26,7 @@ from hitless_cloud.services.messages import (
 )
 from hitless_cloud.services.store import history, ledger, migrations, routes, unverified_exits
 from hitless_cloud.services.store.group_commit import GroupCommitter
-from hitless_cloud.services.store.transactions import LEDGER_LOCK_KEY, SHARED_LOCK_SQL, LedgerChange
+from hitless_cloud.services.store.transactions import LEDGER_LOCK_KEY, LedgerChange
 
 # A report can arrive after a later one, so a state only advances. `_record_exits` ends a
 # running guest.
@@ -64,9 +69,13 @@ RETURNING erasing_host"""
 # One statement, so that it holds its locks only for its commit. A report that repeats the stored
 # revisions takes none. Returns whether a route may have waited for these rules.
 _APPLIED_RULES_SQL = f"""
-WITH reports AS MATERIALIZED (
-    SELECT * FROM unnest((SELECT $1::text[]), (SELECT $2::uuid[]), (SELECT $3::bigint[]))
-        r (node, id, revision)
+WITH unregistered AS MATERIALIZED (
+    SELECT {migrations.UNREGISTERED_SQL.format("$5")} AS incarnations
+), reports AS MATERIALIZED (
+    SELECT node, id, revision FROM unregistered, unnest(
+        (SELECT $1::text[]), (SELECT $2::text[]), (SELECT $3::uuid[]), (SELECT $4::bigint[])
+    ) r (node, sender, id, revision)
+    WHERE (sender = ANY (incarnations)) IS NOT TRUE
 ), due AS MATERIALIZED (
     SELECT id FROM reports r WHERE (
         SELECT r.revision > CASE node WHEN host THEN applied_rules_revision
@@ -90,20 +99,20 @@ WITH reports AS MATERIALIZED (
     RETURNING host, migration_id)
 SELECT EXISTS (
     SELECT FROM recorded WHERE host = (SELECT destination FROM migrations WHERE id = migration_id)
-), {BARRIER_CALL}"""
+), (TABLE unregistered), {UNCONFIRMED_COMMIT_CALL}"""
 
 # It needs no lock, as the revision only advances. It returns whether guests and migrations may wait
 # for a route. Those that this report confirms have committed before the node saw their route.
 _APPLIED_ROUTES_SQL = f"""
-WITH recorded AS (
+WITH sender AS MATERIALIZED (
+    SELECT EXISTS (SELECT FROM members WHERE incarnation = $3) AS is_registered
+), recorded AS (
     UPDATE node_state SET applied_route_revision = $2
-    WHERE name = $1 AND applied_route_revision < $2 AND $2 <= (SELECT revision FROM route_clock))
-SELECT EXISTS (SELECT FROM guests WHERE unrouted_since IS NOT NULL),
-    EXISTS (SELECT FROM migrations WHERE NOT finished AND phase = 'switched'), {BARRIER_CALL}"""
-
-# Every network node's report finds the same migrations. Without turns, each conductor would lock
-# their guests again for a whole commit, ahead of these guests' next reports.
-_LOCK_DUE_MIGRATIONS_SQL = f"{SHARED_LOCK_SQL}; SELECT pg_advisory_xact_lock({0x647565})"  # "due"
+    WHERE name = $1 AND applied_route_revision < $2 AND $2 <= (SELECT revision FROM route_clock)
+    AND (TABLE sender))
+SELECT (TABLE sender), EXISTS (SELECT FROM guests WHERE unrouted_since IS NOT NULL) AS has_unrouted,
+    {migrations.build_unfinished_exists_sql("phase = 'switched'")} AS has_switched,
+    {UNCONFIRMED_COMMIT_CALL}"""
 
 _CHANGES_GUESTS_SQL = """
 SELECT FROM guests g
@@ -112,6 +121,23 @@ WHERE host = $1 AND (g.state <> r.state OR (r.rate IS NOT NULL
     AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size))) LIMIT 1"""
 
 Report = ReportGuests | ReportPorts | ReportRoutes
+
+
+class Sender(NamedTuple):
+    node: str
+    incarnation: str | None  # None for the conductor's own probe.
+
+
+class UnregisteredError(Exception):
+    def __init__(self, sender: Sender) -> None:
+        super().__init__(f"member {sender.incarnation} is not registered")
+
+
+@dataclasses.dataclass
+class _QueuedReport:
+    sender: Sender
+    report: ReportGuests
+    is_refused: bool = False
 
 
 @dataclasses.dataclass
@@ -145,6 +171,10 @@ class ReportBatch:
         return [key for key, kind in self.events.items() if kind in kinds]
 
 
+def _list_entries(report: ReportGuests) -> list[GuestReport | GuestEvent]:
+    return [*report.guests, *report.events]
+
+
 def _check_revision(revision: int) -> int:
     if not -1 <= revision < 1 << 63:
         raise ValueError(f"revision {revision} is out of range")
@@ -167,33 +197,36 @@ class ReportRecorder:
     def __init__(self, database: Database, tasks: TaskSet) -> None:
         self._database, self._tasks = database, tasks
         begin = database.transaction
-        self._guests = GroupCommitter(begin, ReportBatch, _record_batch)
+        self._guests = GroupCommitter(begin, list[_QueuedReport], _record_queue)
         self._ports = Batcher(self._record_rules, concurrency=2)
         # These start after a report's commit, so the last of several reports sees them all.
         self._first_routes = GroupCommitter(
             begin, object, lambda change, _: routes.mark_routed_guests(change)
         )
         self._due_migrations = GroupCommitter(
-            begin, object, _advance_in_turn, _LOCK_DUE_MIGRATIONS_SQL
+            begin, object, lambda change, _: migrations.advance_due_migrations(change)
         )
 
-    async def record_report(self, node: str, report: Report) -> None:
-        """Raises ValueError for an invalid `report`, and then records nothing."""
+    async def record_report(self, sender: Sender, report: Report) -> None:
+        """Raises UnregisteredError, or ValueError for an invalid `report`, and records nothing."""
         match report:
             case ReportGuests():
-                if not await self._is_already_recorded(node, report):
-                    await self._guests.commit_change(lambda batch: batch.add_report(node, report))
+                if not await self._is_already_recorded(sender.node, report):
+                    queued = _QueuedReport(sender, report)
+                    await self._guests.commit_change(lambda queue: queue.append(queued))
+                    if queued.is_refused:
+                        raise UnregisteredError(sender)
             case ReportPorts():
                 rows = [
-                    (node, uuid.UUID(guest_id), _check_revision(revision))
+                    (*sender, uuid.UUID(guest_id), _check_revision(revision))
                     for guest_id, revision in report.applied_rules_revisions.items()
                 ]
-                await self._ports.submit(None, rows)
+                await self._ports.submit(None, (sender, rows))
             case ReportRoutes():
-                await self._record_routes(node, _check_revision(report.applied_revision))
+                await self._record_routes(sender, _check_revision(report.applied_revision))
 
     async def _is_already_recorded(self, node: str, report: ReportGuests) -> bool:
-        """Recognize a restarted agent's first report without a transaction or a lock."""
+        """Validate `report`, and recognize a restarted agent's first one without a lock."""
         batch = ReportBatch()
         batch.add_report(node, report)
         rows = [
@@ -215,22 +248,32 @@ class ReportRecorder:
             )
 
     async def _record_rules(
-        self, _: None, reports: list[list[tuple[str, uuid.UUID, int]]]
-    ) -> list[None]:
-        columns = [[row[index] for rows in reports for row in rows] for index in range(3)]
-        [(has_switched_guest, _barrier)] = await self._database.execute_with_barrier(
-            _APPLIED_RULES_SQL, *columns
+        self, _: None, reports: list[tuple[Sender, list[tuple[str, str | None, uuid.UUID, int]]]]
+    ) -> list[UnregisteredError | None]:
+        columns = [[row[index] for _, rows in reports for row in rows] for index in range(4)]
+        senders = [sender for sender, _ in reports]
+        [(has_switched_guest, unregistered, _setting)] = await self._database.execute(
+            _APPLIED_RULES_SQL, *columns, [sender.incarnation for sender in senders]
         )
         if has_switched_guest:
             await self._advance_due_migrations()
-        return [None] * len(reports)
+        return [
+            UnregisteredError(item) if item.incarnation in unregistered else None
+            for item in senders
+        ]
 
-    async def _record_routes(self, node: str, revision: int) -> None:
-        [row] = await self._database.execute_with_barrier(_APPLIED_ROUTES_SQL, node, revision)
-        has_unrouted_guests, has_switched_migrations, _barrier = row
-        if has_switched_migrations:  # In a drain that is always so, and would delay every report.
-            self._tasks.spawn_isolated(self._advance_due_migrations())
-        if has_unrouted_guests:
+    async def _record_routes(self, sender: Sender, revision: int) -> None:
+        def complete_migrations(rows: list[asyncpg.Record]) -> None:
+            if rows[0][
+                "has_switched"
+            ]:  # In a drain that is always so, and would delay each report.
+                self._tasks.spawn_isolated(self._advance_due_migrations())
+
+        arguments = (_APPLIED_ROUTES_SQL, sender.node, revision, sender.incarnation)
+        [row] = await self._database.execute(*arguments, on_commit=complete_migrations)
+        if not row["is_registered"]:
+            raise UnregisteredError(sender)
+        if row["has_unrouted"]:
             await self._first_routes.commit_change(lambda _: None)
 
     async def _advance_due_migrations(self) -> None:
@@ -238,14 +281,18 @@ class ReportRecorder:
             await self._due_migrations.commit_change(lambda _: None)
 
 
-async def _advance_in_turn(change: LedgerChange, _: object) -> None:
-    if not await migrations.advance_due_migrations(change):
-        # Nothing was written, so the next turn need not wait for this one's barrier.
-        change.connection.commit_statements.append("ROLLBACK AND CHAIN")
-
-
-async def _record_batch(change: LedgerChange, batch: ReportBatch) -> None:
-    rows = await migrations.lock_guests(change, {key[1] for key in (*batch.guests, *batch.events)})
+async def _record_queue(change: LedgerChange, queue: list[_QueuedReport]) -> None:
+    entries = (entry for item in queue for entry in _list_entries(item.report))
+    rows, unregistered = await migrations.lock_guests(
+        change,
+        {uuid.UUID(entry.guest_id) for entry in entries},
+        {item.sender.incarnation for item in queue},
+    )
+    batch = ReportBatch()
+    for item in queue:
+        item.is_refused = item.sender.incarnation in unregistered
+        if not item.is_refused:
+            batch.add_report(item.sender.node, item.report)
     await _record_guests(change, batch, {row["locked_id"]: row for row in rows})
     await _record_exits(change, batch)
     await _record_failed_starts(change, batch)
@@ -255,7 +302,7 @@ async def _record_batch(change: LedgerChange, batch: ReportBatch) -> None:
         return
     if batch.events or any(guest.state in ("exited", "deleted") for guest in batch.guests.values()):
         # Those may have ended a migration.
-        rows = await migrations.lock_guests(change, [row["locked_id"] for row in rows])
+        rows, _ = await migrations.lock_guests(change, [row["locked_id"] for row in rows])
     with migrations.edit_locked(change, rows) as edited:
         for host, report, has_exited in batch.migrations:
             if (migration := edited.get(report.migration_id)) and not migration.finished:
@@ -283,7 +330,8 @@ async def _record_guests(
         (*key, guest.dirty_mib_per_s, guest.working_set_mib)
         for key, guest in guests.items()
         if guest.dirty_mib_per_s is not None and guest.state != "departed"
-        if (guest.dirty_mib_per_s, guest.working_set_mib) != stored[key[1]][-2:]
+        if guest.dirty_mib_per_s != stored[key[1]]["dirty_mib_per_s"]
+        or guest.working_set_mib != stored[key[1]]["working_set_mib"]
     ]
     for row_hosts in await _run_for_rows(change, _DIRTY_RATES_SQL, rates):
         change.changed_hosts.update(row_hosts)

@@ -10,6 +10,11 @@ FIRST_ROUTE_TIMEOUT_S = 8
 AWAITS_ROUTE_SQL = "(g.state = 'starting' AND g.unrouted_since IS NOT NULL AND NOT g.deleted)"
 
 
+# `OFFSET 0` makes it a lookup for each. A join would scan the rows of all hosts.
+_NETWORK_NODES = """nodes n, LATERAL (SELECT * FROM node_state WHERE name = n.name OFFSET 0) state
+    WHERE role = 'network' AND NOT removed"""
+
+
 def build_confirmed_revision_sql(exemption_sql: str = "false") -> str:
     """Return an expression for the newest route revision that all forwarding nodes have applied.
 
@@ -18,7 +23,7 @@ def build_confirmed_revision_sql(exemption_sql: str = "false") -> str:
     """
     return f"""(
         SELECT coalesce(min(applied_route_revision), {(1 << 63) - 1})
-        FROM nodes JOIN node_state USING (name) WHERE role = 'network' AND NOT removed
+        FROM {_NETWORK_NODES}
         AND (applied_route_revision >= drain_route_revision) IS NOT TRUE AND NOT {exemption_sql})"""
 
 
@@ -26,17 +31,18 @@ CONFIRMED_REVISION_SQL = build_confirmed_revision_sql()
 
 # An unresponsive node for which a started guest's wait timed out has lost its traffic, if another
 # node has that guest's route. It gets none until it has caught up, so no other guest waits for it.
+# Scalar subqueries use the indexes, where EXISTS would scan all members and all guests.
 _IS_WITHDRAWN_SQL = """(
-    NOT EXISTS (SELECT FROM member_status WHERE node = name AND reachable)
-    AND EXISTS (
-        SELECT FROM routes missed JOIN guests started USING (address)
-        WHERE missed.revision > applied_route_revision AND started.host IS NOT NULL
-        AND started.unrouted_since IS NULL AND started.migration_id IS NULL))"""
+    (SELECT bool_or(reachable) FROM member_status WHERE node = n.name) IS NOT TRUE
+    AND (SELECT revision FROM routes missed WHERE revision > applied_route_revision AND (
+            SELECT host IS NOT NULL AND unrouted_since IS NULL AND migration_id IS NULL
+            FROM guests WHERE address = missed.address)
+        ORDER BY revision LIMIT 1) IS NOT NULL)"""
 
 # With an uncordoned node that has the route, the withdrawn nodes do not count.
 _ROUTED_REVISION_SQL = f"""least({build_confirmed_revision_sql(_IS_WITHDRAWN_SQL)}, (
-    SELECT coalesce(max(applied_route_revision), -1) FROM nodes JOIN node_state USING (name)
-    WHERE role = 'network' AND NOT removed AND cordons = '{{}}'))"""
+    SELECT coalesce(max(applied_route_revision), -1)
+    FROM {_NETWORK_NODES} AND cordons = '{{}}'))"""
 
 NEWLY_ROUTED_SQL = f"""unrouted_since IS NOT NULL AND (
     unrouted_since < now() - interval '{FIRST_ROUTE_TIMEOUT_S} seconds'

@@ -6,12 +6,11 @@ Locks are taken in this order:
    no lock of step 2. So does every transaction of hitless 0.2.1. All others share it.
 2. The claim lock of each host that gains a claim or a cordon, and of each anti-affinity group that
    gains a host, in one statement. Releasing a claim breaks no rule, and needs neither.
-   Or instead, the lock with which conductors take turns at completing migrations.
 3. Rows of `servers`, then of `guests` in ID order and in one statement. A guest's lock covers its
    migration and its route.
 4. Rows of `volumes`.
 5. `route_clock`, then rows of `node_state` in name order. Many transactions need the same ones, so
-   these writes are sent together with COMMIT.
+   these writes are sent together with COMMIT, which releases them before the wait for a quorum.
 
 The API takes only the locks from step 3 on, for one guest.
 """
@@ -28,6 +27,7 @@ LEDGER_CHANNEL = "ledger_changed"
 HOSTS_KEY = "*hosts"
 DESIRED_STATE_CHANNEL = "desired_state_changed"  # Its keys are node names, and ROUTES_KEY.
 ROUTES_KEY = "*routes"
+GUESTS_KEY_SUFFIX = "/guests"  # After a host's name: its ports are as they were.
 LEDGER_LOCK_KEY = 0x6C6564676572  # "ledger"
 
 EXCLUSIVE_LOCK_SQL = f"SELECT pg_advisory_xact_lock({LEDGER_LOCK_KEY})"
@@ -45,19 +45,22 @@ SELECT pg_advisory_xact_lock(key) FROM (
 ) keys (key)"""
 HOST_LOCK_KEY_SQL = "hashtextextended('host:' || name, 0)"
 
+# The subqueries hide the lengths of the arrays, for which PostgreSQL would plan each call again.
 _WRITE_ROUTES_SQL = """
 WITH clock AS (UPDATE route_clock SET revision = revision + 1 RETURNING revision),
 written AS (
     INSERT INTO routes (address, floating_address, host, revision)
     SELECT * FROM (
-        SELECT address, floating_address, host FROM guests WHERE id = ANY ({guest_ids})
-        UNION ALL SELECT *, NULL FROM unnest({addresses}, {floating_addresses})
+        SELECT address, floating_address, host FROM guests
+        WHERE id = ANY ((SELECT $1::uuid[])::uuid[])
+        UNION ALL SELECT *, NULL FROM unnest((SELECT $2::inet[]), (SELECT $3::inet[]))
     ) changed, clock
     ON CONFLICT (address) DO UPDATE
     SET floating_address = excluded.floating_address, host = excluded.host,
         revision = excluded.revision
 )
-UPDATE migrations SET route_revision = revision FROM clock WHERE id = ANY ({migration_ids})"""
+UPDATE migrations SET route_revision = revision FROM clock
+WHERE id = ANY ((SELECT $4::text[])::text[])"""
 
 
 @dataclasses.dataclass
@@ -66,6 +69,8 @@ class LedgerChange:
 
     connection: Connection
     notified_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Desired state.
+    # Like `notified_hosts`, but their network agents need not load the new revision at once.
+    guest_notified_hosts: set[str] = dataclasses.field(default_factory=set)
     changed_hosts: set[str | None] = dataclasses.field(default_factory=set)  # Only the ledger.
     # Each of these locked guests is routed to the host that it has at the commit, or nowhere.
     routed_guest_ids: set[object] = dataclasses.field(default_factory=set)
@@ -96,6 +101,7 @@ async def change_ledger(
     """
     if lock_sql:
         await connection.execute(lock_sql)
+    connection.commits_before_barrier = True
     change = LedgerChange(connection)
     yield change
     _write_routes_at_commit(change)
@@ -104,11 +110,12 @@ async def change_ledger(
 
 def _write_routes_at_commit(change: LedgerChange) -> None:
     if change.routed_guest_ids or change.withdrawn_addresses:
-        sql = _WRITE_ROUTES_SQL.format(
-            guest_ids=quote_array(change.routed_guest_ids, "uuid"),
-            addresses=quote_array(change.withdrawn_addresses, "inet"),
-            floating_addresses=quote_array(change.withdrawn_addresses.values(), "inet"),
-            migration_ids=quote_array(change.routed_migration_ids),
+        sql = change.connection.format_call(
+            _WRITE_ROUTES_SQL,
+            quote_array(change.routed_guest_ids, "uuid"),
+            quote_array(change.withdrawn_addresses, "inet"),
+            quote_array(change.withdrawn_addresses.values(), "inet"),
+            quote_array(change.routed_migration_ids),
         )
         change.connection.commit_statements.append(sql)
         change.connection.commit_notifications.append((DESIRED_STATE_CHANNEL, [ROUTES_KEY]))
@@ -116,7 +123,7 @@ def _write_routes_at_commit(change: LedgerChange) -> None:
 
 def _advance_revisions_at_commit(change: LedgerChange) -> None:
     connection = change.connection
-    notified = [name for name in change.notified_hosts if name]
+    notified = [name for name in change.notified_hosts | change.guest_notified_hosts if name]
     if notified or any(change.changed_hosts):
         arguments = f"{quote_array(notified)}, {quote_array(change.changed_hosts)}"
         connection.commit_statements.append(
@@ -124,4 +131,5 @@ def _advance_revisions_at_commit(change: LedgerChange) -> None:
         )
         connection.commit_notifications.append((LEDGER_CHANNEL, [HOSTS_KEY]))
     if notified:
-        connection.commit_notifications.append((DESIRED_STATE_CHANNEL, notified))
+        keys = [name + GUESTS_KEY_SUFFIX * (name not in change.notified_hosts) for name in notified]
+        connection.commit_notifications.append((DESIRED_STATE_CHANNEL, keys))

@@ -73,8 +73,8 @@ INSERT INTO volumes (id, tenant, name, size_gb, server_address, server_id)
 VALUES ($1, '{UNLISTED_TENANT}', '', $2, $3, $4)
 ON CONFLICT (id) DO UPDATE SET server_id = $4, delete_with_server = false WHERE NOT volumes.deleted
 """
-_ABORTED_COPY_SQL = """
-SELECT FROM migrations WHERE id = $1 AND destination = $2 AND phase = 'aborted' AND finished"""
+_FINAL_PHASE_SQL = """
+SELECT phase FROM migrations WHERE id = $1 AND $2 IN (source, destination) AND finished"""
 
 
 async def adopt_guest(
@@ -95,11 +95,12 @@ async def adopt_guest(
     _log.warning("%s runs guest %s without a placement; %s", host, guest_id, outcome)
 
 
-async def is_copy_aborted(database: Database, host: str, migration_id: str) -> bool:
-    """The copy of a migration that the database has lost may still become the guest."""
+async def fetch_final_phase(database: Database, host: str, migration_id: str) -> str | None:
+    """Return None for a migration that is unfinished or lost: its copy may become the guest."""
     if "\0" in migration_id:
         raise ValueError(f"migration_id {migration_id!r} contains NUL")
-    return bool(await database.fetch(_ABORTED_COPY_SQL, migration_id, host))
+    rows = await database.fetch(_FINAL_PHASE_SQL, migration_id, host)
+    return rows[0]["phase"] if rows else None
 
 
 def _check_spec(report: UnlistedGuest, network: NetworkConfig) -> GuestSpec | None:

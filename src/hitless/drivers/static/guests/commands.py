@@ -6,20 +6,23 @@ No name from the fleet is ever part of a command line.
 import asyncio
 import collections
 import contextlib
+import itertools
 import os
+from collections.abc import Mapping
 from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
 from hitless.drivers.static.config import GuestCommands
+from hitless.drivers.static.guests.workers import WorkerError, WorkerPool
 from hitless.node.commands import run_command
 from hitless.protocol.configuration import Strict
 
-T = TypeVar("T")
+T = TypeVar("T", "Listing", "Observation")
 CommandName = Literal["list", "start", "observe", "cancel"]
 _MAX_OUTPUT_BYTES = 4 << 20
 _MAX_DETAIL_LENGTH = 500
-_MAX_PROCESS_COUNT = 16  # Of each command.
+_MAX_PROCESS_COUNT = 16  # Of each command, and as many for its retries.
 _Mib = Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
 _Amount = Annotated[float, msgspec.Meta(ge=0, le=1 << 40)]
 _Text = Annotated[str, msgspec.Meta(max_length=256)]
@@ -40,6 +43,7 @@ class Listing(Strict, frozen=True):
     guests: tuple[ListedGuest, ...]
     pool: _Text = ""
     migration_mib_per_s: _Amount = 0
+    request_id: int = 0
 
     def __post_init__(self) -> None:
         for guest_id, count in collections.Counter(guest.id for guest in self.guests).items():
@@ -55,6 +59,7 @@ class Observation(Strict, frozen=True):
     copied_mib: _Amount = 0
     reason: Literal["failed", "not_converging", "not_migratable"] = "failed"
     detail: str = ""
+    request_id: int = 0
 
 
 class CommandError(Exception):
@@ -64,25 +69,45 @@ class CommandError(Exception):
 class CommandRunner:
     def __init__(self) -> None:
         self.epoch = 0
-        self._slots = collections.defaultdict[str, asyncio.Semaphore](
+        self._workers = WorkerPool(_MAX_OUTPUT_BYTES)
+        self._request_ids = itertools.count(1)
+        self._slots = collections.defaultdict[tuple[str, bool], asyncio.Semaphore](
             lambda: asyncio.Semaphore(_MAX_PROCESS_COUNT)
         )
 
-    async def query(
-        self, commands: GuestCommands, name: CommandName, request: object, reply_type: type[T]
-    ) -> T:
-        output = await self.run(commands, name, request)
-        try:
-            if len(output) > _MAX_OUTPUT_BYTES:
-                raise ValueError(f"it has over {_MAX_OUTPUT_BYTES} bytes")
-            return msgspec.json.decode(output, type=reply_type)
-        except (ValueError, RecursionError) as error:
-            cause = f"{str(error)[:_MAX_DETAIL_LENGTH]}; it begins with {output[:80]!r}"
-            raise CommandError(f"guests.{name} printed an invalid reply: {cause}") from None
+    def close(self) -> None:
+        self._workers.close()
 
-    async def run(self, commands: GuestCommands, name: CommandName, request: object) -> bytes:
+    async def query(
+        self,
+        commands: GuestCommands,
+        name: CommandName,
+        request: Mapping[str, object],
+        reply_type: type[T],
+        *,
+        is_retry: bool = False,
+    ) -> T:
+        """Raises CommandError. Retries may hang, so they have process slots of their own."""
+        if not commands.keeps_running:
+            output = await self.run(commands, name, request, is_retry=is_retry)
+            return _decode_reply(name, output, reply_type)
+        request_id = next(self._request_ids)
+        line = msgspec.json.encode({**request, "request_id": request_id})
+        try:
+            async with (
+                self._slots[name, is_retry],
+                self._workers.lease_worker(getattr(commands, name)) as worker,
+            ):
+                output = await worker.exchange_line(line, commands.timeout_s)
+                return _decode_reply(name, output, reply_type, request_id)
+        except (WorkerError, ValueError) as error:
+            raise CommandError(f"guests.{name}: {str(error)[-_MAX_DETAIL_LENGTH:]}") from None
+
+    async def run(
+        self, commands: GuestCommands, name: CommandName, request: object, *, is_retry: bool = False
+    ) -> bytes:
         """Return the output. Raises CommandError."""
-        async with self._slots[name]:
+        async with self._slots[name, is_retry]:
             with contextlib.ExitStack() as stack:
                 stdin, stdout = (
                     stack.enter_context(open(os.memfd_create(label), "w+b", buffering=0))
@@ -101,3 +126,16 @@ class CommandRunner:
                 if outcome.state != "succeeded":
                     raise CommandError(f"guests.{name}: {outcome.detail[-_MAX_DETAIL_LENGTH:]}")
                 return os.pread(stdout.fileno(), _MAX_OUTPUT_BYTES + 1, 0)
+
+
+def _decode_reply(name: str, output: bytes, reply_type: type[T], request_id: int = 0) -> T:
+    try:
+        if len(output) > _MAX_OUTPUT_BYTES:
+            raise ValueError(f"it has over {_MAX_OUTPUT_BYTES} bytes")
+        reply = msgspec.json.decode(output, type=reply_type)
+        if reply.request_id != request_id:
+            raise ValueError(f"it has request_id={reply.request_id}, expected {request_id}")
+    except (ValueError, RecursionError) as error:
+        cause = f"{str(error)[:_MAX_DETAIL_LENGTH]}; it begins with {output[:80]!r}"
+        raise CommandError(f"guests.{name} printed an invalid reply: {cause}") from None
+    return reply

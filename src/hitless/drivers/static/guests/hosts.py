@@ -48,7 +48,7 @@ class Hosts:
         return result.listing
 
     async def update_listings(self, names: Iterable[str], *, is_urgent: bool = False) -> None:
-        """Repeat the old ones in the background, and wait only for a host's first.
+        """Repeat the old ones in the background, and wait only for a missing or obsolete one.
 
         With `is_urgent`, repeat and wait for each one, unless its host has failed and may hang.
         """
@@ -63,7 +63,8 @@ class Hosts:
             is_due = result is None or now - result.started_s > max_age_s
             if is_due and (name not in self._refreshes or self._refreshes[name].done()):
                 self._refreshes[name] = self.tasks.spawn_isolated(self._refresh(name))
-            if result is None:
+            # Nothing repeats them between operations, so a plan could get one that is days old.
+            if result is None or (not result.failure and now - result.started_s > 2 * max_age_s):
                 awaited.append(self._refreshes[name])
         if awaited:
             await asyncio.wait(awaited)
@@ -122,8 +123,11 @@ class Hosts:
         commands, started_s = self._guest_store.state.commands, time.monotonic()
         assert commands is not None
         role = self._store.state.nodes[name].node.role
+        is_retry = name in self._results and bool(self._results[name].failure)
         try:
-            listing = await self._runner.query(commands, "list", {"host": name}, Listing)
+            listing = await self._runner.query(
+                commands, "list", {"host": name}, Listing, is_retry=is_retry
+            )
         except CommandError as error:
             previous = self._results.get(name) or _Result(0, Listing(0, ()), ())
             result = dataclasses.replace(previous, started_s=started_s, failure=str(error))

@@ -44,6 +44,20 @@ class _Subject:
         return self.state.role, self.series.metric.name
 
     @property
+    def is_reference(self) -> bool:
+        """Beside a canary, a shared node differs from it only in its release."""
+        return self.state.phase in ("unchanged", "shared") and not self.series.metric.is_role_wide
+
+    def can_be_tested(self, *, has_reference: bool) -> bool:
+        """Whether a worse block would say anything about the release (journal/design/ramp.md)."""
+        kind, phase = self.series.metric.kind, self.state.phase
+        if kind == "latency" and phase in ("changed", "shared"):
+            # Among hundreds of hosts some are always slow, which only their own past shows.
+            return self.series.get_past() is not None
+        # The hosts that change move their connections, so a control node's resources grow.
+        return kind != "gauge" or phase != "changed" or has_reference
+
+    @property
     def is_undecided(self) -> bool:
         metric = self.series.metric
         if metric.kind == "ratio" and metric.is_required and self.test:
@@ -60,7 +74,7 @@ class Analyzer:
         self.metrics = {metric.name: metric for metric in metrics}
         self._past_values = past_values
         self._subjects: dict[tuple[str, str], _Subject] = {}
-        self._groups: dict[tuple[str, str], list[_Subject]] = collections.defaultdict(list)
+        self._groups: dict[tuple[str, str], dict[str, _Subject]] = collections.defaultdict(dict)
         self._test_count = 0
         self._latest = Interval(0, {}, [])
 
@@ -68,21 +82,26 @@ class Analyzer:
         """Return the comparisons that `interval` has shown to be harmful."""
         self._latest = interval
         subjects = self._add_samples(interval)
+        self._remove_absent_subjects()
         references = collections.defaultdict(list)
         for subject in subjects:
-            if subject.state.phase == "unchanged" and not subject.series.metric.is_role_wide:
+            if subject.is_reference:
                 references[subject.group].append(subject.series.get_reference())
         harmful, slowdowns = [], self._estimate_slowdowns(subjects)
         for subject in subjects:
-            phase, values = subject.state.phase, references[subject.group]
+            phase = subject.state.phase
+            values = [] if phase == "shared" else references[subject.group]
             # Latency follows the tenants' load, so an old past alone is no measure for it.
             follows_load = subject.series.metric.kind == "latency" and not values
-            if phase == "unchanged" or (phase == "changed" and follows_load):
+            if not subject.can_be_tested(has_reference=bool(values)):
+                subject.test, subject.score = None, 0
+            elif phase == "unchanged" or (phase == "changed" and follows_load):
                 subject.series.extend_history()
                 subject.score = 0
                 subject.gross_blocks.clear()
             elif not subject.harm:
-                self._test_subject(subject, values, slowdowns.get(subject.group, 1))
+                slowdown = slowdowns.get(subject.group, 1) if phase == "shared" else 1
+                self._test_subject(subject, values, slowdown)
                 if subject.score >= 1:
                     subject.harm = self._build_comparison(subject)
                     harmful.append(subject.harm)
@@ -128,9 +147,34 @@ class Analyzer:
             and self._is_current(subject)
         ]
 
-    def is_undecided(self) -> bool:
-        """Whether a test has evidence of harm that more samples will confirm or refute."""
-        return any(s.is_undecided and self._is_current(s) for s in self._subjects.values())
+    def list_undecided(self) -> list[tuple[str, str]]:
+        """Return each node and metric with evidence of harm that more samples have to decide."""
+        return [key for key, s in self._subjects.items() if s.is_undecided and self._is_current(s)]
+
+    def list_suspects(self) -> set[str]:
+        """Return the nodes with any evidence of harm, or whose latest block was worse."""
+        return {
+            subject.node
+            for subject in self._subjects.values()
+            if subject.test
+            and subject.series.metric.kind != "event"
+            and (subject.score > 0 or subject.test.consecutive_worse_count)
+            and self._is_current(subject)
+        }
+
+    def has_required_samples(self, node: str) -> bool:
+        state = self._latest.nodes.get(node)
+        return state is not None and all(
+            self._is_current(self._subjects.get((node, metric.name)))
+            for metric in self.metrics.values()
+            if metric.is_required and state.role in metric.roles
+        )
+
+    def _remove_absent_subjects(self) -> None:
+        """Forget the hosts whose turn has ended. A node with a past may only be in maintenance."""
+        for key, subject in list(self._subjects.items()):
+            if key[0] not in self._latest.nodes and subject.series.get_past() is None:
+                del self._subjects[key], self._groups[subject.group][key[0]]
 
     def _is_current(self, subject: _Subject | None) -> bool:
         if not (subject and subject.series.recent):
@@ -150,7 +194,7 @@ class Analyzer:
             if (subject := self._subjects.get(key)) is None:
                 series = SERIES_TYPES[metric.kind](metric, self._past_values.get(key))
                 subject = self._subjects[key] = _Subject(sample.node, state, series)
-                self._groups[subject.group].append(subject)
+                self._groups[subject.group][sample.node] = subject
             if state.change_id != subject.state.change_id:
                 subject.test, subject.harm, subject.score = None, None, 0
                 subject.gross_blocks.clear()
@@ -219,7 +263,7 @@ class Analyzer:
         past = subject.series.get_past()
         if past is not None and subject.series.metric.kind != "burst":
             return past
-        pasts = (other.series.get_past() for other in self._groups[subject.group])
+        pasts = (other.series.get_past() for other in self._groups[subject.group].values())
         values = [value for value in pasts if value is not None]
         if past is None:
             return max(values, default=None)
@@ -230,10 +274,10 @@ class Analyzer:
         series, test, metric = subject.series, subject.test, subject.series.metric
         references = [
             other.series.summarize_points(other.series.recent)
-            for other in self._groups[subject.group]
+            for other in self._groups[subject.group].values()
             if test
-            and not metric.is_role_wide
-            and other.state.phase == "unchanged"
+            and subject.state.phase != "shared"
+            and other.is_reference
             and self._is_current(other)
         ]
         return Comparison(

@@ -27,6 +27,7 @@ class Attempt:
     is_adopted: bool  # An earlier attempt may have had any effect.
     is_unsent: bool  # No attempt has sent an action, although an intent may be journaled.
     has_hooks: bool = False
+    has_cordon_exchange: bool = False
     results: dict[Effect[Any], Result] = dataclasses.field(default_factory=dict)
     conclusion: Conclude | None = None
 

@@ -4,6 +4,7 @@ from typing import Literal
 
 from hitless.orchestrator.control.node import effects
 from hitless.orchestrator.control.node.context import AbandonedError, ChangeFailedError, NodeContext
+from hitless.orchestrator.control.retries import is_proven
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.records import NodeAction
 from hitless.orchestrator.planning.replacement import has_same_platform
@@ -11,7 +12,7 @@ from hitless.orchestrator.planning.survey import has_selected, runs_other_bundle
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.node_api import StepOutcome
 
-_MAX_ATTEMPT_COUNT = 3  # Of an action that restarts of the node agent interrupt.
+_MAX_ATTEMPT_COUNT = 3  # Of an action that is interrupted, or that has no restore to follow.
 _PROBE = "probe"  # The purpose of a verify that only finds out whether a reboot is needed.
 
 
@@ -135,6 +136,11 @@ def _run_action(
     restarts_host_services = action in ("switch", "restore") and node.start.runs_guests
     if restarts_host_services:
         node.require(effects.PrepareSwitch(action))
+    repeated_states = ["interrupted", "cancelled"]
+    if action == "restore" and maintenance.is_retried:
+        repeated_states += ["failed", "unresponsive"]  # The load that failed the change may last.
+    elif action == "switch" and not (node.job or node.operation.rules.restores_failed_node):
+        repeated_states += ["failed"] * is_proven(node.state, node.operation, maintenance)
     for index in range(_MAX_ATTEMPT_COUNT):
         effect = effects.ApplyAction(
             action, release, command_release, replaces_bundle, purpose, index
@@ -143,7 +149,7 @@ def _run_action(
         is_other = intent and (intent.action, intent.release) != (action, release)
         if is_other and effect not in node.attempt.results:
             cancel_pending(node)
-        if (outcome := node.require(effect)).state not in ("interrupted", "cancelled"):
+        if (outcome := node.require(effect)).state not in repeated_states:
             break
     if restarts_host_services:
         node.require(effects.FinishSwitch(action))

@@ -1,5 +1,7 @@
 """The inputs of one evaluation of a node's state machine, and what follows from them alone."""
 
+import msgspec
+
 from hitless.orchestrator.control.node.attempt import Attempt
 from hitless.orchestrator.control.node.effects import Blockers, RunHook
 from hitless.orchestrator.control.node.goal import Goal
@@ -49,12 +51,24 @@ class NodeContext:
         self.needs_cordon = start.runs_guests or self.reboots
         self.is_gated = not (job and job.kind == "switch")
         self.has_hooks = attempt.has_hooks and start.runs_guests and self.is_gated
+        # Its cordon and its uncordon share a transaction with its neighbours', beside the journal.
+        self.exchanges_cordon = (
+            attempt.has_cordon_exchange
+            and start.runs_guests
+            and start.strategy == "switch"
+            and not (attempt.is_adopted or self.has_hooks)
+        )
 
     @property
     def operation(self) -> Operation:
         """Not for a job."""
         assert self.state.operation is not None
         return self.state.operation
+
+    @property
+    def has_notices(self) -> bool:
+        is_planned_host = self.start.runs_guests and not self.job
+        return is_planned_host and self.operation.policy.notice_s is not msgspec.UNSET
 
     @property
     def is_superseded(self) -> bool:

@@ -61,6 +61,10 @@ class CheckUnknownHost(_Read[Blockers], frozen=True):
     """Run the gate of a host whose baseline and actions a restore of the journal has lost."""
 
 
+class FindCalendarObstacle(_Read[str], frozen=True):
+    """Return why the node must not change now, such as a guest's blackout, or ""."""
+
+
 class ObserveAction(Effect[StepOutcome], frozen=True):
     step_id: str
 
@@ -95,6 +99,12 @@ class Uncordon(Effect[None], frozen=True):
     preferred: bool | None = None
 
 
+class ReleaseCordon(Effect[None], frozen=True):
+    """Like Uncordon, but it takes effect with the next host's cordon, or else soon."""
+
+    preferred: bool | None
+
+
 class Reserve(_Wait[bool], frozen=True):
     """Cordon the host, and reserve destinations for its guests."""
 
@@ -119,6 +129,10 @@ class RunHook(_Wait[Blockers], frozen=True):
 
 class WaitUntilRunning(_Wait[None], frozen=True):
     purpose: str
+
+
+class WaitForAdmission(_Wait[None], frozen=True):
+    """Until the host that was drained early may change."""
 
 
 class WaitForDeactivation(_Wait[None], frozen=True):
@@ -192,6 +206,10 @@ class Fail(Effect[None], frozen=True):
 
     blockers: Blockers
     is_restorable: bool  # Otherwise NodeFailed is omitted.
+
+
+class FailLocally(Fail, frozen=True):
+    """Journal NodeFailed and RetryScheduled, and pause nothing."""
 
 
 class Conclude(Effect[None], frozen=True):

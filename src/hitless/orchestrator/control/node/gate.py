@@ -5,13 +5,17 @@ from typing import NoReturn
 from hitless.orchestrator.control.node import effects
 from hitless.orchestrator.control.node.context import ChangeFailedError, NodeContext
 from hitless.orchestrator.control.node.effects import Blockers, CheckName
+from hitless.orchestrator.control.retries import is_local_loss, is_proven
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model import records
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.manifest import Manifest
 
 SWITCH_GATE_TIMEOUT_S = 5.0
 MIXED_RELEASES_DETAIL = "is not only on release"
+_EXTENDED_GATE_TIMEOUT_S = 30.0
 _MIN_BOOT_GATE_TIMEOUT_S = 60.0
+_MAX_LOSS_GATE_COUNT = 8  # Each has the timeout of a boot's gate.
 _REGISTRATION_TIMEOUT_S = 30.0  # From a service's readiness until the cloud reports it.
 
 
@@ -33,6 +37,15 @@ def pass_gate(node: NodeContext, bundle: Bundle) -> None:
         timeout_s = max(item.stop_timeout_s for m in manifests for item in m.components)
         node.require(effects.WaitForExits(bundle.manifest.release, timeout_s))
         blockers = _run_gate(node, bundle, "exited")
+    if blockers and _may_be_load(node, blockers):
+        blockers = _run_gate(node, bundle, "extended", _EXTENDED_GATE_TIMEOUT_S)
+    for index in range(_MAX_LOSS_GATE_COUNT):
+        report = effects.Submit(records.LossFound(node.name, blockers))
+        if not (report in node.attempt.results or _may_be_overloaded_rack(node, blockers)):
+            break
+        # The host keeps its slot, so a defect can fail no more gates than the host limit.
+        node.require(report)
+        blockers = _run_gate(node, bundle, f"loss {index}", _MIN_BOOT_GATE_TIMEOUT_S)
     if not blockers:
         return
     if node.job:
@@ -57,6 +70,26 @@ def pass_gate(node: NodeContext, bundle: Bundle) -> None:
     raise ChangeFailedError(*[item for item in own if item not in causes] or own)
 
 
+def _may_be_load(node: NodeContext, blockers: Blockers) -> bool:
+    """Whether a longer gate may pass, and leaves no guest on a release that is under suspicion."""
+    if node.job or node.reboots:
+        return False
+    if node.maintenance.is_retried:
+        return True  # It runs its previous release again.
+    is_elsewhere = all(names_other_node(item, node.name) for item in blockers)
+    would_restore = node.operation.rules.restores_failed_node and not is_elsewhere
+    return not would_restore and is_proven(node.state, node.operation, node.maintenance)
+
+
+def _may_be_overloaded_rack(node: NodeContext, blockers: Blockers) -> bool:
+    """Whether only the destinations of the host's guests fail, which fewer migrations may cure."""
+    return (
+        bool(blockers and node.scope and not node.job)
+        and all(names_other_node(item, node.name) for item in blockers)
+        and is_local_loss(node.state, node.operation, node.maintenance, blockers)
+    )
+
+
 def fail_in_maintenance(node: NodeContext, blockers: Blockers) -> NoReturn:
     """No restore is possible or would help. A resume accepts the guests as they are now."""
     node.require(effects.Report(blockers, needs_operator=True))
@@ -64,8 +97,10 @@ def fail_in_maintenance(node: NodeContext, blockers: Blockers) -> NoReturn:
     raise BlockedError(*blockers)
 
 
-def _run_gate(node: NodeContext, bundle: Bundle, purpose: str) -> Blockers:
-    release, timeout_s = bundle.manifest.release, SWITCH_GATE_TIMEOUT_S
+def _run_gate(
+    node: NodeContext, bundle: Bundle, purpose: str, timeout_s: float = SWITCH_GATE_TIMEOUT_S
+) -> Blockers:
+    release = bundle.manifest.release
     if node.reboots or node.job:
         timeout_s = _compute_boot_timeout_s(bundle.manifest, node.start.role)
     checks: tuple[CheckName, ...] = ("versions", *list_node_checks(node))

@@ -26,6 +26,11 @@ def derive_goal(state: JournalState, maintenance: Maintenance) -> Goal:
         and (reboot.release, reboot.is_undo) == (operation.newer_release, operation.is_rollback)
     )
     is_unwanted = start.node in state.deferred_hosts or is_postponed or operation.soaks.has_harm
+    is_unwanted |= maintenance.is_withdrawn
+    if operation.postpones_reboots and start.runs_guests and start.strategy == "reboot":
+        is_unwanted |= state.platforms.get(start.node) == "old"  # The replaced upgrade's drain.
+    # A pause that needs a resume can last for hours, in which an empty host should serve.
+    is_unwanted |= bool(maintenance.is_early and operation.pause and operation.pause.needs_resume)
     if is_unwanted and not maintenance.has_actions:
         return Goal("withdraw", is_postponed, is_removed)
     is_superseded = maintenance.operation_id != operation.operation_id

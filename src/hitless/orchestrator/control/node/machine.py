@@ -17,10 +17,12 @@ from hitless.orchestrator.control.node.attempt import Attempt, PendingEffects
 from hitless.orchestrator.control.node.context import AbandonedError, ChangeFailedError, NodeContext
 from hitless.orchestrator.control.node.effects import Blockers, Conclude, Effect
 from hitless.orchestrator.control.node.goal import Goal
+from hitless.orchestrator.control.retries import is_local_failure
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import cordons, records
 from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.drain_protocol import DrainScope
+from hitless.orchestrator.model.hooks import RetryLater
 from hitless.orchestrator.model.state import JournalState, Maintenance
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.drain.guests import find_guest_blocker, list_guests
@@ -60,6 +62,9 @@ def _advance_operation(node: NodeContext) -> NoReturn:
     if not attempt.is_adopted and node.start.strategy == "switch" and node.goal.kind == "change":
         # In the commit of MaintenanceStarted, which saves the serial path a second one.
         node.require(effects.SubmitIntent("switch", node.target.manifest.release))
+        if node.exchanges_cordon:
+            cordon = effects.Cordon(node.cordon_owner)
+            attempt.require_concurrently(effects.Commit(), cordon, effects.GetStatus())
     node.require(effects.Commit())
     if attempt.is_adopted and not node.require(effects.CheckRegistered()):
         _conclude(node, "abandoned")
@@ -82,8 +87,13 @@ def _advance_operation(node: NodeContext) -> NoReturn:
         _conclude(node, "abandoned", error.blockers)
     except ChangeFailedError as error:
         if node.operation.rules.restores_failed_node:
+            is_restorable = _find_restore_target(node) is not None
+            is_local = is_restorable and is_local_failure(
+                node.state, node.operation, maintenance, error.blockers
+            )
             # Its record makes "restore" the goal.
-            node.require(effects.Fail(error.blockers, _find_restore_target(node) is not None))
+            fail = effects.FailLocally if is_local else effects.Fail
+            node.require(fail(error.blockers, is_restorable))
         gate.fail_in_maintenance(node, error.blockers)
     _conclude(node, "completed")
 
@@ -131,15 +141,28 @@ def _change(node: NodeContext) -> None:
     if node.reboots and not node.maintenance.has_actions:
         node.require(effects.PrepareReboot())
         node.require(effects.WaitUntilRunning("reboot"))
+    _require_calendar(node)
     changes.change_node(node)
     if node.is_gated:
         gate.pass_gate(node, node.target)
 
 
+def _require_calendar(node: NodeContext) -> None:
+    """A hook, an outage or a takeover may have delayed the node since its admission."""
+    maintenance = node.maintenance
+    if node.job or maintenance.is_reversed or not maintenance.follows_calendar(node.operation):
+        return
+    if changes.has_started(node):
+        return
+    if detail := node.require(effects.FindCalendarObstacle()):
+        node.require(effects.Submit(records.NodeWithdrawn(node.name, detail)))
+        raise AbandonedError
+
+
 def _isolate(node: NodeContext) -> None:
     """Cordon and empty the node, and see it answer.
 
-    Once an action is sent, an unreachable node stays in maintenance and holds its slot.
+    Once an action is sent, an unreachable node stays in maintenance.
     """
     attempt, cordon, status = node.attempt, effects.Cordon(node.cordon_owner), effects.GetStatus()
     is_quick = node.needs_cordon and not (node.scope or node.has_hooks)
@@ -154,8 +177,8 @@ def _isolate(node: NodeContext) -> None:
     try:
         node.require(status)
         if is_quick:  # The cordon may have waited out a failover.
-            age_s = attempt.results[cordon].finished_s - attempt.results[status].finished_s
-            if age_s > _MAX_REACHABILITY_AGE_S:
+            ready_s = max(attempt.results[item].finished_s for item in (cordon, effects.Commit()))
+            if ready_s - attempt.results[status].finished_s > _MAX_REACHABILITY_AGE_S:
                 node.require(effects.GetStatus("cordoned"))
     except BlockedError as error:
         raise AbandonedError(*error.blockers) from None
@@ -174,8 +197,15 @@ def _cordon(node: NodeContext) -> Host | None:
 
 
 def _evacuate(node: NodeContext, cordoned_host: Host | None) -> None:
+    _record_guests(node)
     if blockers := node.run_hook("before_host", node.target):
+        later = blockers[0]
+        if isinstance(later, RetryLater) and not (node.job or node.state.is_format_limited()):
+            withdrawal = records.NodeWithdrawn(node.name, later.detail, later.retry_time)
+            node.require(effects.Submit(withdrawal))
+            raise AbandonedError
         raise AbandonedError(*blockers)
+    _announce_start(node)
     if node.scope:
         try:
             is_drained = node.require(effects.Drain(node.scope))
@@ -183,6 +213,8 @@ def _evacuate(node: NodeContext, cordoned_host: Host | None) -> None:
             raise AbandonedError(*error.blockers) from None
         if not is_drained:
             raise AbandonedError
+        if node.maintenance.is_early:
+            node.require(effects.WaitForAdmission())
         node.require(effects.WaitUntilRunning("drained"))
         if node.scope == "all_guests":
             node.require(effects.RenewBaseline())
@@ -191,6 +223,19 @@ def _evacuate(node: NodeContext, cordoned_host: Host | None) -> None:
             raise AbandonedError(*found)
     elif not (_can_hand_off(cordoned_host) or _can_hand_off(node.require(effects.GetHost()))):
         raise AbandonedError  # A guest has arrived before the cordon. A partial drain follows.
+
+
+def _record_guests(node: NodeContext) -> None:
+    if (node.has_hooks or node.has_notices) and node.maintenance.guest_ids is None:
+        host = node.require(effects.GetHost("guests"))
+        guest_ids = tuple(guest.guest_id for guest in host.guests) if host else ()
+        node.require(effects.Submit(records.GuestsListed(node.name, guest_ids)))
+
+
+def _announce_start(node: NodeContext) -> None:
+    if node.has_notices and not node.maintenance.is_announced:
+        guest_ids = node.maintenance.guest_ids or ()
+        node.require(effects.Submit(records.NoticeIssued(node.name, "started", guest_ids)))
 
 
 def _can_hand_off(host: Host | None) -> bool:
@@ -254,6 +299,9 @@ def _restore(node: NodeContext, old: Bundle) -> NoReturn:
     changes.cancel_pending(node)
     if node.needs_cordon:
         node.require(effects.Cordon(node.cordon_owner))
+    if not _has_begun_restore(node, old):
+        _record_guests(node)
+        _announce_start(node)
     # The host may be in service: it is a harmed one, or its `after_host` hooks have run.
     needs_hook = not (node.attempt.list_effects(effects.Fail) or _has_begun_restore(node, old))
     if needs_hook and (blockers := node.run_hook("before_host", old)):
@@ -321,10 +369,16 @@ def _leave(node: NodeContext, conclusion: Conclude) -> NoReturn:
     blockers = (_close_job if job else _close_operation)(node, conclusion)
     if result == "completed" and (job or node.name in node.state.job_failures):
         node.require(effects.Uncordon(cordons.FAILURE_OWNER))
-    if job or node.needs_cordon:  # Also of a removed node, which may rejoin.
+    if result == "completed" and node.exchanges_cordon:
+        node.require(effects.ReleaseCordon(_choose_preference(node, result)))
+    elif job or node.needs_cordon:  # Also of a removed node, which may rejoin.
         node.require(effects.Uncordon(node.cordon_owner, _choose_preference(node, result)))
     if node.scope and not job:
         node.require(effects.ReleaseReservations())
+    if node.maintenance.is_announced:
+        guest_ids = node.maintenance.guest_ids or ()
+        notice = records.NoticeIssued(node.name, "ended", guest_ids, result=result)
+        node.require(effects.Submit(notice))
     raise PendingEffects(effects.End(result, blockers))
 
 
@@ -344,7 +398,10 @@ def _close_operation(node: NodeContext, conclusion: Conclude) -> Blockers:
     may_have_run_hook = node.attempt.is_adopted or node.attempt.list_effects(effects.RunHook)
     hook = effects.RunHook("after_host", conclusion.release)
     if node.has_hooks and may_have_run_hook and (blockers := node.require(hook)):
-        if conclusion.result != "abandoned" or node.name not in node.state.deferred_hosts:
+        is_kept_out = (
+            node.name in node.state.deferred_hosts and node.name not in node.state.lost_hosts
+        )
+        if conclusion.result != "abandoned" or not is_kept_out:
             raise BlockedError(*blockers)
         node.require(effects.Report(blockers))  # A deferred host must give up its slot.
     return ()

@@ -1,6 +1,7 @@
 """Counts the bandwidth that migrations are admitted with, and who waits for each link."""
 
 import collections
+from collections.abc import Set
 
 from hitless.orchestrator.planning.drain.links import Link, Path
 
@@ -16,7 +17,15 @@ class Bandwidth:
         self._waiters: dict[Link, set[int]] = collections.defaultdict(set)
         self._holds: dict[Link, dict[int, float]] = collections.defaultdict(dict)
         self._held_links: dict[int, Path] = {}
+        self._serial_racks: Set[str] = frozenset()
         self.woken: set[int] = set()  # A link that they waited for has more room.
+
+    def set_serial_racks(self, racks: Set[str]) -> None:
+        """Their uplinks admit one migration at a time in each direction."""
+        if released_racks := self._serial_racks - racks:
+            for link in [link for link in self._waiters if link.name in released_racks]:
+                self.woken.update(self._waiters.pop(link))
+        self._serial_racks = frozenset(racks)
 
     def add_rate(self, path: Path, mib_per_s: float) -> None:
         """A negative rate returns bandwidth."""
@@ -30,6 +39,9 @@ class Bandwidth:
             return True
         self._waiters[link].add(waiter)
         return False
+
+    def get_spare_rate(self, link: Link, waiter: int) -> float:
+        return link.mib_per_s - self._get_used_rate(link, waiter)
 
     def find_busy_links(self, path: Path, mib_per_s: float, waiter: int) -> Path:
         """Return the links that lack `mib_per_s`. `waiter` is woken when one has more room."""
@@ -53,6 +65,8 @@ class Bandwidth:
             self._held_links[waiter] = links
 
     def _get_used_rate(self, link: Link, waiter: int) -> float:
+        mib_per_s = self._admitted[link]
         if holds := self._holds.get(link):
-            return self._admitted[link] + sum(holds[other] for other in holds if other < waiter)
-        return self._admitted[link]
+            mib_per_s += sum(holds[other] for other in holds if other < waiter)
+        is_serial = link.name in self._serial_racks and link.kind.startswith("rack")
+        return max(mib_per_s, link.mib_per_s) if is_serial and mib_per_s > _TOLERANCE else mib_per_s

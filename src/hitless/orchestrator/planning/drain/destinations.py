@@ -1,10 +1,11 @@
 """Chooses a destination for each guest of a host. Pure: it claims nothing in the ledger."""
 
+import bisect
 import collections
 import dataclasses
 import itertools
 import math
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from hitless.orchestrator.driver import Blocker
@@ -33,7 +34,6 @@ class DrainPlan:
     evictions: list[Assignment] = dataclasses.field(default_factory=list)
     unplaced: list[Guest] = dataclasses.field(default_factory=list)
     missing_reserve_mib: int = 0
-    waste_s: float = 0  # Expected wait for shared links, plus the second move of some guests.
     has_ordered_evictions: bool = False  # Each must complete before the next can be reserved.
     is_search_incomplete: bool = False  # A feasible plan may exist.
 
@@ -65,6 +65,10 @@ def plan_drain(
     """
     copy_s = sum(guest.memory_mib for guest in guests) / get_drain_rate(source)
     builder = _Draft(fleet, source, backlog_mib, copy_s)
+    # A reserve that fits on one host then moves to the host that has returned last, and the next
+    # drain has that host's link to itself.
+    is_reserve_small = fleet.get_reserve_mib(source.pool) < source.memory_mib
+    builder.fills_old_hosts = keeps_reserve and is_reserve_small
     plan = DrainPlan()
     for guest in sorted(guests, key=lambda item: (-item.memory_mib, not item.group_id)):
         destination = builder.find_destination(guest, source, avoided_hosts)
@@ -76,8 +80,9 @@ def plan_drain(
             plan.unplaced.append(guest)
         else:
             plan.moves.append(builder.claim(guest, source, destination))
+    if allow_evictions and not plan.unplaced and builder.compute_missing_reserve_mib():
+        builder.merge_fragments(plan.evictions)
     plan.missing_reserve_mib = builder.compute_missing_reserve_mib()
-    plan.waste_s = builder.estimate_waste_s()
     return plan
 
 
@@ -132,6 +137,20 @@ class _Draft:
         self._claimed_mib: collections.Counter[str] = collections.Counter()
         self._planned_mib: collections.Counter[Link] = collections.Counter()
         self._occupied_domains: list[tuple[str, str]] = []  # (group ID, domain).
+        self._pool = pool = fleet.pools[source.pool]
+        self._headroom_ratio = fleet.get_headroom_ratio(source.pool, source.memory_mib)
+        self._headroom_entries: list[tuple[int, str]] | None = None
+        spare_mib = pool.free_block_count * pool.block_mib - fleet.get_reserve_mib(source.pool)
+        # The next host would not fit after this one. Fragments matter only beside a reserve.
+        self._is_memory_short = (
+            bool(fleet.create_reserve_ratio) and spare_mib < 2 * source.memory_mib
+        )
+        self._large_block_count = fleet.count_reserved_large_blocks(source)
+        needed_count = self._large_block_count + 2 * source.memory_mib // pool.large_block_mib
+        self._lacks_large_blocks = (
+            bool(self._large_block_count) and pool.free_large_block_count < needed_count
+        )
+        self.fills_old_hosts = False
         self.has_skipped_slow_host = False
 
     def find_destination(
@@ -143,10 +162,9 @@ class _Draft:
         allows_slow_hosts: bool = False,
     ) -> Host | None:
         domains = self._find_occupied_domains(guest)
-        ratio = self._fleet.get_headroom_ratio(source.pool, source.memory_mib)
-        for preferred, headroom_ratio in dict.fromkeys(((True, ratio), (True, 0), (False, 0))):
-            options = []
-            for host in self._fleet.iterate_best_fits(guest, preferred):
+
+        def iterate_valid(hosts: Iterable[Host], headroom_ratio: float) -> Iterator[Host]:
+            for host in hosts:
                 if host is source or host is self._source or host.name in excluded_hosts:
                     continue
                 free_mib = self._get_free_mib(host) - int(headroom_ratio * host.memory_mib)
@@ -154,18 +172,81 @@ class _Draft:
                     continue
                 if not allows_slow_hosts and self._fleet.speeds.is_slow(host):
                     self.has_skipped_slow_host = True
-                    continue
-                if not self._can_reach(guest, source, host):
-                    continue
-                delay_s = self._estimate_delay_s(guest, source, host)
-                if delay_s <= 0:
-                    return host
-                options.append((delay_s, host.name))
-                if len(options) == _MAX_COMPARED_HOST_COUNT:
-                    break
+                elif self._can_reach(guest, source, host):
+                    yield host
+
+        fragments = iterate_valid(self._iterate_fragments(guest), 0)
+        for host in itertools.islice(fragments, _MAX_COMPARED_HOST_COUNT):
+            if source is not self._source or self._estimate_delay_s(guest, source, host) <= 0:
+                return host
+        for preferred, ratios in ((True, (self._headroom_ratio, 0)), (False, (0,))):
+            options = []
+            for ratio in dict.fromkeys(ratios):
+                hosts = iterate_valid(self._iterate_best_fits(guest, preferred, ratio), ratio)
+                for host in itertools.islice(hosts, _MAX_COMPARED_HOST_COUNT):
+                    if (delay_s := self._estimate_delay_s(guest, source, host)) <= 0:
+                        return host
+                    options.append((delay_s, host.name))
             if options:
                 return self._fleet.hosts[min(options)[1]]
         return None
+
+    def _iterate_best_fits(self, guest: Guest, preferred: bool, ratio: float) -> Iterator[Host]:
+        """Yield the hosts that keep `ratio` of their memory free beside `guest`, the fullest first.
+
+        The order ignores this draft's claims.
+        """
+        hosts, entries = self._fleet.hosts, self._pool.open_hosts[preferred]
+        if ratio:
+            if self._headroom_entries is None:
+                rooms = ((mib - int(ratio * hosts[n].memory_mib), n) for mib, n in entries)
+                self._headroom_entries = sorted(item for item in rooms if item[0] > 0)
+            entries = self._headroom_entries
+        start = bisect.bisect_left(entries, (guest.memory_mib, ""))
+        return (hosts[entries[index][1]] for index in range(start, len(entries)))
+
+    def _iterate_fragments(self, guest: Guest) -> Iterator[Host]:
+        """If memory limits the pool, yield the hosts whose free memory is of least use to others.
+
+        Those that lose no whole block to `guest` are first.
+        """
+        block_sizes_mib = [self._pool.block_mib] * self._is_memory_short
+        block_sizes_mib += [self._pool.large_block_mib] * self._lacks_large_blocks
+        for block_mib in (size for size in block_sizes_mib if guest.memory_mib < size):
+            for preferred in (True, False):
+                for free_mib, name in self._pool.open_hosts[preferred]:
+                    if (free_mib - self._claimed_mib.get(name, 0)) % block_mib >= guest.memory_mib:
+                        yield self._fleet.hosts[name]
+        if self.fills_old_hosts:
+            yield from self._iterate_best_fits(guest, False, 0)
+
+    def merge_fragments(self, evictions: list[Assignment]) -> None:
+        """Add moves to `evictions` that join fragments into the blocks that the reserve lacks."""
+        block_mib, missing_mib = self._pool.block_mib, self.compute_missing_reserve_mib()
+        if missing_mib > self._pool.free_mib - self._pool.free_block_count * block_mib:
+            return
+        hosts = [
+            h for h in self._fleet.iterate_emptiest(self._source.pool) if h is not self._source
+        ]
+        hosts.sort(key=lambda host: -(self._get_free_mib(host) % block_mib))
+        for host in hosts[:_MAX_EVICTION_HOST_COUNT]:
+            if not missing_mib:
+                return
+            if not (fragment_mib := self._get_free_mib(host) % block_mib):
+                continue
+            saved = self._save_claims()
+            needed_mib = self._get_free_mib(host) - fragment_mib + block_mib
+            moves = self._evict_from(host, needed_mib, evictions)
+            if (remaining_mib := self.compute_missing_reserve_mib()) < missing_mib:
+                evictions += moves
+                missing_mib = remaining_mib
+            else:
+                self._claimed_mib, self._planned_mib, self._occupied_domains = saved
+
+    def _save_claims(
+        self,
+    ) -> tuple[collections.Counter[str], collections.Counter[Link], list[tuple[str, str]]]:
+        return self._claimed_mib.copy(), self._planned_mib.copy(), self._occupied_domains[:]
 
     def claim(self, guest: Guest, source: Host, destination: Host) -> Assignment:
         self._claimed_mib[destination.name] += guest.memory_mib
@@ -187,7 +268,7 @@ class _Draft:
         )
         hosts = itertools.islice(permitted, _MAX_EVICTION_HOST_COUNT)
         for host in sorted(hosts, key=self._get_free_mib, reverse=True):
-            saved = self._claimed_mib.copy(), self._planned_mib.copy(), self._occupied_domains[:]
+            saved = self._save_claims()
             moves = self._evict_from(host, guest.memory_mib, evictions)
             if self._get_free_mib(host) >= guest.memory_mib:
                 evictions += moves
@@ -202,30 +283,23 @@ class _Draft:
         return missing_mib > 0
 
     def compute_missing_reserve_mib(self) -> int:
-        pool = self._fleet.pools[self._source.pool]
-        block_count = pool.free_block_count
-        if not self._source.cordons:
-            block_count -= get_free_mib(self._source) // pool.block_mib
-        for host in (self._fleet.hosts[name] for name in self._claimed_mib):
-            block_count -= get_free_mib(host) // pool.block_mib
-            block_count += self._get_free_mib(host) // pool.block_mib
-        return max(self._fleet.get_reserve_mib(self._source.pool) - block_count * pool.block_mib, 0)
+        pool = self._pool
+        free_mib = self._compute_block_memory_mib(pool.block_mib, pool.free_block_count)
+        missing_mib = max(self._fleet.get_reserve_mib(self._source.pool) - free_mib, 0)
+        if missing_mib or not self._lacks_large_blocks:
+            return missing_mib
+        free_mib = self._compute_block_memory_mib(pool.large_block_mib, pool.free_large_block_count)
+        # A pool that has fewer already must not stop the drains that take none.
+        kept_count = min(self._large_block_count, pool.free_large_block_count)
+        return max(kept_count * pool.large_block_mib - free_mib, 0)
 
-    def estimate_waste_s(self) -> float:
-        finish_s = max(
-            (
-                (self._backlog_mib.get(link, 0) + planned_mib) / link.mib_per_s
-                for link, planned_mib in self._planned_mib.items()
-            ),
-            default=0,
-        )
-        hosts = self._fleet.hosts
-        moved_twice_mib = sum(
-            claimed_mib
-            for name, claimed_mib in self._claimed_mib.items()
-            if not hosts[name].preferred
-        )
-        return max(finish_s - self._copy_s, 0) + moved_twice_mib / get_drain_rate(self._source)
+    def _compute_block_memory_mib(self, block_mib: int, block_count: int) -> int:
+        """Return what this draft leaves of the pool's `block_count` free blocks."""
+        if not self._source.cordons:
+            block_count -= get_free_mib(self._source) // block_mib
+        for host in (self._fleet.hosts[name] for name in self._claimed_mib):
+            block_count += self._get_free_mib(host) // block_mib - get_free_mib(host) // block_mib
+        return block_count * block_mib
 
     def _evict_from(
         self, host: Host, needed_mib: int, evictions: Sequence[Assignment]
@@ -239,6 +313,7 @@ class _Draft:
             if guest.running
             and guest.guest_id not in evicted_ids
             and not find_guest_blocker(guest, host)
+            and not self._fleet.is_eviction_barred(guest, host)
         ]
         moves = []
         while remaining and (missing_mib := needed_mib - self._get_free_mib(host)) > 0:

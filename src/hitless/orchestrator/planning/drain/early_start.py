@@ -4,11 +4,12 @@ That host needs no further memory, so it ends its maintenance empty. Only one dr
 at a time, and no other starts meanwhile. So only tenants' creates can take that memory first.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER
+from hitless.orchestrator.model.drain_protocol import DrainContext
 from hitless.orchestrator.planning.drain.destinations import DrainPlan, plan_drain
-from hitless.orchestrator.planning.drain.fleet import Fleet
+from hitless.orchestrator.planning.drain.fleet import CLAIM_OWNER, Fleet
 from hitless.orchestrator.planning.drain.guests import is_path_too_slow
 from hitless.orchestrator.planning.drain.links import Link
 from hitless.placement.model import Guest, Host
@@ -16,7 +17,8 @@ from hitless.placement.rules import get_failure_domain
 
 
 class EarlyStarts:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, context: DrainContext, fleet: Fleet) -> None:
+        self._context = context
         self._fleet = fleet
         self._emptied_hosts: dict[str, None] = {}  # In maintenance; an ordered set.
         self.waiting_hosts: set[str] = set()  # Some of their guests have no reservation yet.
@@ -34,12 +36,16 @@ class EarlyStarts:
 
     def iterate_returning_hosts(self, pool: str) -> Iterator[Host]:
         for host in filter(None, map(self._fleet.hosts.get, self._emptied_hosts)):
-            is_reserved = host.name not in self.waiting_hosts
-            if is_reserved and (host.pool, host.cordons) == (pool, (UPGRADE_OWNER,)):
+            if host.name in self.waiting_hosts or host.name in self._context.deferred_hosts:
+                continue
+            if host.pool == pool and host.cordons in ((UPGRADE_OWNER,), (CLAIM_OWNER,)):
                 yield host
 
-    def find_host(self, hosts: Iterable[Host], backlog_mib: Mapping[Link, float]) -> str | None:
-        return next((host.name for host in hosts if self.plan_start(host, backlog_mib)), None)
+    def compute_max_memory_mib(self, pool: str) -> int:
+        """Return the size above which no host can start early. It costs no placement."""
+        sizes_mib = [host.memory_mib for host in self.iterate_returning_hosts(pool)]
+        spare_mib = self._fleet.pools[pool].free_mib - self._fleet.get_reserve_mib(pool)
+        return spare_mib + max(sizes_mib) if sizes_mib and spare_mib > 0 else 0
 
     def plan_start(self, source: Host, backlog_mib: Mapping[Link, float]) -> DrainPlan | None:
         """Return the moves that fit now, or None unless the drain is sure to finish."""

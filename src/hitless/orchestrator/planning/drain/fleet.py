@@ -4,17 +4,28 @@ import bisect
 import collections
 import dataclasses
 import heapq
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
+from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.planning.drain.refusals import Refusals
 from hitless.orchestrator.planning.drain.speeds import Speeds
 from hitless.placement.model import Guest, Host
-from hitless.placement.rules import find_occupied_domains, get_failure_domain, get_free_mib
+from hitless.placement.rules import find_occupied_domains, get_free_mib
 
 # Stands for a cordon on a host that is unreachable or deferred. The cloud never sees it.
 UNAVAILABLE_OWNER = "unavailable"
+CLAIM_OWNER = "claim"  # Likewise, on a host whose cordon the ledger does not show yet.
+_LARGE_RESERVE_RATIO = 0.5  # Of the reserve for creates, which large guests can use too.
+
+
+@dataclasses.dataclass(eq=False)
+class Claim:
+    """A cordon and reservations that the ledger may not show yet."""
+
+    cordon: str | None
+    destinations: list[tuple[Guest, str]]
 
 
 @dataclasses.dataclass
@@ -22,12 +33,17 @@ class Pool:
     """Totals of one pool. Free memory counts only on hosts that are not cordoned."""
 
     block_mib: int  # The median guest. Smaller fragments do not count toward the reserve.
+    large_block_mib: int  # Nine of ten guests fit into one.
     memory_mib: int = 0
+    guest_mib: int = 0  # Without reservations.
+    change_count: int = 0
+    preferred_count: int = 0
     open_memory_mib: int = 0
     free_mib: int = 0
     preferred_free_mib: int = 0
     free_block_count: int = 0
-    cordon_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+    free_large_block_count: int = 0
+    upgrading_hosts: set[str] = dataclasses.field(default_factory=set)  # Cordoned for that alone.
     # By `Host.preferred`: (free MiB, name) in ascending order.
     open_hosts: dict[bool, list[tuple[int, str]]] = dataclasses.field(
         default_factory=lambda: {True: [], False: []}
@@ -37,12 +53,15 @@ class Pool:
 class Fleet:
     def __init__(self, create_reserve_ratio: float) -> None:
         self.create_reserve_ratio = create_reserve_ratio
-        self.hosts: dict[str, Host] = {}
+        self.hosts: dict[str, Host] = {}  # With the claims, and the cordons that stand for them.
+        self.reported_hosts: dict[str, Host] = {}
         self.revisions: dict[str, int] = {}
         self.pools: dict[str, Pool] = {}
         self.refusals = Refusals()
+        self.is_eviction_barred: Callable[[Guest, Host], bool] = lambda guest, host: False
         self.speeds = Speeds()
         self._unavailable_names: frozenset[str] = frozenset()
+        self._claims: dict[str, dict[Claim, list[Guest]]] = {}  # By cordoned host or destination.
         self._hosts_by_group: dict[str, set[str]] = collections.defaultdict(set)
         self._changed_hosts: dict[str, None] = {}  # An ordered set, for reproducible plans.
 
@@ -50,28 +69,35 @@ class Fleet:
         """Apply a reply of `Driver.list_hosts`. A host older than the known one is ignored."""
         self._add_pools([host for host in changes.values() if host and host.pool not in self.pools])
         for name, host in changes.items():
-            if host and not host.cordons and name in self._unavailable_names:
-                host = replace(host, cordons=(UNAVAILABLE_OWNER,))
-            if previous := self.hosts.get(name):
-                if host and (host.revision < previous.revision or host == previous):
-                    continue
-                self._index_host(previous, -1)
-                del self.hosts[name], self.revisions[name]
+            previous = self.reported_hosts.get(name)
+            if host and previous and (host.revision < previous.revision or host == previous):
+                continue
             if host:
-                self.hosts[name], self.revisions[name] = host, host.revision
-                self._index_host(host, 1)
-            self._changed_hosts[name] = None
+                self.reported_hosts[name], self.revisions[name] = host, host.revision
+            elif previous:
+                del self.reported_hosts[name], self.revisions[name]
+            self._rebuild_host(name)
 
     def set_unavailable_hosts(self, names: frozenset[str]) -> None:
         changed_names, self._unavailable_names = names ^ self._unavailable_names, names
-        for host in filter(None, map(self.hosts.get, sorted(changed_names))):
-            cordons = tuple(owner for owner in host.cordons if owner != UNAVAILABLE_OWNER)
-            self.update({host.name: replace(host, cordons=cordons)})
+        for name in sorted(changed_names):
+            self._rebuild_host(name)
+
+    def add_claim(self, claim: Claim) -> None:
+        for name, guests in _group_by_host(claim).items():
+            self._claims.setdefault(name, {})[claim] = guests
+            self._rebuild_host(name)
+
+    def remove_claim(self, claim: Claim) -> None:
+        for name in _group_by_host(claim):
+            del self._claims[name][claim]
+            self._rebuild_host(name)
 
     def list_unavailable_hosts(self, pool: str) -> list[str]:
-        """Return those that would otherwise take guests."""
+        """Return those that would otherwise take guests, at the latest after their maintenance."""
         hosts = filter(None, map(self.hosts.get, sorted(self._unavailable_names)))
-        return [h.name for h in hosts if (h.pool, h.cordons) == (pool, (UNAVAILABLE_OWNER,))]
+        cordons = (UNAVAILABLE_OWNER,), (UPGRADE_OWNER,)
+        return [host.name for host in hosts if host.pool == pool and host.cordons in cordons]
 
     def pop_changed_hosts(self) -> list[str]:
         names, self._changed_hosts = list(self._changed_hosts), {}
@@ -82,6 +108,20 @@ class Fleet:
         totals = self.pools[pool]
         reserve_mib = int(totals.memory_mib * self.create_reserve_ratio)
         return reserve_mib - reserve_mib % totals.block_mib
+
+    def count_reserved_large_blocks(self, source: Host) -> int:
+        """Return those that a drain of `source` leaves, as long as waiting for a host adds some."""
+        pool = self.pools[source.pool]
+        if not pool.upgrading_hosts - self._unavailable_names - {source.name}:
+            return 0
+        return int(self.get_reserve_mib(source.pool) * _LARGE_RESERVE_RATIO // pool.large_block_mib)
+
+    def compute_spare_mib(self, pool: str, lost_hosts: Iterable[str]) -> int:
+        """Return the memory for maintenances, of which those under way hold some."""
+        hosts = filter(None, map(self.hosts.get, lost_hosts))
+        lost_mib = sum(get_free_mib(host) for host in hosts if host.pool == pool)
+        totals = self.pools[pool]
+        return totals.memory_mib - totals.guest_mib - lost_mib - self.get_reserve_mib(pool)
 
     def get_headroom_ratio(self, pool: str, drained_mib: int) -> float:
         """Return the share of its memory that a destination keeps free if it can: the average.
@@ -107,26 +147,6 @@ class Fleet:
             if other.group_id == guest.group_id and other.guest_id != guest.guest_id
         ]
 
-    def has_free_domain(self, guest: Guest, source: Host) -> bool:
-        """Return whether anti-affinity leaves `guest` a host other than `source`, however full."""
-        domains = {  # A member in another pool may be able to make way.
-            get_failure_domain(guest, host)
-            for member, host in self.list_other_members(guest)
-            if member.pool == guest.pool or not member.migratable
-        }
-        return any(
-            host.pool == guest.pool
-            and host is not source
-            and get_failure_domain(guest, host) not in domains
-            for host in self.hosts.values()
-        )
-
-    def iterate_best_fits(self, guest: Guest, preferred: bool) -> Iterator[Host]:
-        """Yield the open hosts with enough free memory for `guest`, the fullest first."""
-        entries = self.pools[guest.pool].open_hosts[preferred] if guest.pool in self.pools else []
-        for index in range(bisect.bisect_left(entries, (guest.memory_mib, "")), len(entries)):
-            yield self.hosts[entries[index][1]]
-
     def iterate_emptiest(self, pool: str) -> Iterator[Host]:
         """Yield the open hosts of `pool` in descending order of free memory."""
         entries = heapq.merge(*map(reversed, self.pools[pool].open_hosts.values()), reverse=True)
@@ -138,18 +158,36 @@ class Fleet:
             sizes = sorted(guest.memory_mib for host in members for guest in host.guests) or [1]
             reserve_mib = sum(host.memory_mib for host in members) * self.create_reserve_ratio
             block_mib = min(sizes[len(sizes) // 2], int(reserve_mib))
-            self.pools[name] = Pool(max(block_mib, 1))
+            self.pools[name] = Pool(max(block_mib, 1), max(sizes[len(sizes) * 9 // 10], 1))
+
+    def _rebuild_host(self, name: str) -> None:
+        host, previous = self.reported_hosts.get(name), self.hosts.get(name)
+        if host and not host.cordons and name in self._unavailable_names:
+            host = replace(host, cordons=(UNAVAILABLE_OWNER,))
+        for claim, guests in self._claims.get(name, {}).items():
+            host = host and _apply_claim(host, claim, guests)
+        if host is previous:
+            return
+        if previous:
+            self._index_host(self.hosts.pop(name), -1)
+        if host:
+            self.hosts[name] = host
+            self._index_host(host, 1)
+        self._changed_hosts[name] = None
 
     def _index_host(self, host: Host, sign: int) -> None:
         """Add `host` to every index with sign 1, or remove it with sign -1."""
         pool = self.pools[host.pool]
         pool.memory_mib += sign * host.memory_mib
+        pool.guest_mib += sign * (host.claimed_mib - sum(g.memory_mib for g in host.incoming))
+        pool.change_count += 1
+        pool.preferred_count += sign * host.preferred
         for guest in host.guests + host.incoming:
             if guest.group_id:
                 names = self._hosts_by_group[guest.group_id]
                 (names.add if sign > 0 else names.discard)(host.name)
-        for owner in host.cordons:
-            pool.cordon_counts[owner] += sign
+        if host.cordons in ((UPGRADE_OWNER,), (CLAIM_OWNER,)):
+            (pool.upgrading_hosts.add if sign > 0 else pool.upgrading_hosts.discard)(host.name)
         if host.cordons:
             return
         free_mib = get_free_mib(host)
@@ -157,8 +195,26 @@ class Fleet:
         pool.free_mib += sign * free_mib
         pool.preferred_free_mib += sign * free_mib * host.preferred
         pool.free_block_count += sign * (free_mib // pool.block_mib)
+        pool.free_large_block_count += sign * (free_mib // pool.large_block_mib)
         entries = pool.open_hosts[host.preferred]
         if sign > 0:
             bisect.insort(entries, (free_mib, host.name))
         else:
             del entries[bisect.bisect_left(entries, (free_mib, host.name))]
+
+
+def _group_by_host(claim: Claim) -> dict[str, list[Guest]]:
+    guests: dict[str, list[Guest]] = {claim.cordon: []} if claim.cordon else {}
+    for guest, name in claim.destinations:
+        guests.setdefault(name, []).append(guest)
+    return guests
+
+
+def _apply_claim(host: Host, claim: Claim, guests: list[Guest]) -> Host:
+    if claim.cordon == host.name and not host.cordons:
+        return replace(host, cordons=(CLAIM_OWNER,))
+    known_ids = {guest.guest_id for guest in host.guests + host.incoming}
+    if not (added := tuple(guest for guest in guests if guest.guest_id not in known_ids)):
+        return host
+    claimed_mib = host.claimed_mib + sum(guest.memory_mib for guest in added)
+    return replace(host, claimed_mib=claimed_mib, incoming=host.incoming + added)

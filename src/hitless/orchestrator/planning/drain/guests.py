@@ -112,12 +112,16 @@ class BusyGuests:
         """Return whether the guest was ever seen busy, so that a quiet period may be short."""
         return guest_id in self._first_seen_times
 
-    def add_refusal(self, blocker: Blocker, now: float) -> None:
+    def add_refusal(self, blocker: Blocker, now: float, min_delay_s: float = 0) -> None:
         """Delay the next attempt after an abort, whatever the measured dirty rate predicts."""
         previous = self._refusals.get(blocker.subject)
         delay_s = min(2 * previous.delay_s, _MAX_RETRY_DELAY_S) if previous else 2.0
+        delay_s = max(delay_s, min_delay_s)
         self._refusals[blocker.subject] = _Refusal(blocker, delay_s, now + delay_s)
         self._first_seen_times.setdefault(blocker.subject, now)
+
+    def get_retry_time(self, guest_id: str) -> float:
+        return refusal.retry_time if (refusal := self._refusals.get(guest_id)) else 0
 
     def forget_refusals(self) -> None:
         self._refusals.clear()

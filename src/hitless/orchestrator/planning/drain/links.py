@@ -1,5 +1,6 @@
 """The links that a migration crosses, and the bandwidth that it is admitted with."""
 
+import functools
 from typing import Literal, NamedTuple
 
 from hitless.placement.model import Host
@@ -16,6 +17,7 @@ class Link(NamedTuple):
 
 
 Path = tuple[Link, ...]
+_create_link = functools.lru_cache(maxsize=1 << 15)(Link)
 
 
 def get_host_rate(host: Host) -> float:
@@ -28,14 +30,19 @@ def get_drain_rate(host: Host) -> float:
 
 
 def find_path(source: Host, destination: Host) -> Path:
-    links = [
-        Link("host_out", source.name, get_host_rate(source)),
-        Link("host_in", destination.name, get_host_rate(destination)),
-    ]
+    path = (
+        _create_link("host_out", source.name, get_host_rate(source)),
+        _create_link("host_in", destination.name, get_host_rate(destination)),
+    )
+    uplinks: Path = ()
     if source.rack != destination.rack:
-        links.append(Link("rack_out", source.rack, source.rack_uplink_mib_per_s))
-        links.append(Link("rack_in", destination.rack, destination.rack_uplink_mib_per_s))
-    return tuple(link for link in links if link.mib_per_s)
+        if source.rack_uplink_mib_per_s:
+            uplinks += (_create_link("rack_out", source.rack, source.rack_uplink_mib_per_s),)
+        if destination.rack_uplink_mib_per_s:
+            uplinks += (
+                _create_link("rack_in", destination.rack, destination.rack_uplink_mib_per_s),
+            )
+    return path + uplinks
 
 
 def get_path_rate(path: Path) -> float:

@@ -114,6 +114,7 @@ class _Search:
             if (index != _SOURCE or not is_in_scope(guest, scope))
             and guest.running
             and not find_guest_blocker(guest, host)
+            and not fleet.is_eviction_barred(guest, host)
         ]
         self._guests = [*guests, *(guest for guest, _ in evictable)]
         self._origins = (*[_SOURCE] * len(guests), *(index for _, index in evictable))

@@ -1,165 +1,204 @@
 """Chooses the next host to drain, or finds out why there is none."""
 
 import asyncio
-import collections
-import dataclasses
 import itertools
-from collections.abc import Collection, Iterable, Iterator, Mapping
+import math
+from collections.abc import Container, Iterable, Mapping
+from typing import NamedTuple
 
-from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.drain_protocol import DrainContext, DrainScope
+from hitless.orchestrator.planning.drain.candidates import Candidates, Obstacles, Request, is_ready
+from hitless.orchestrator.planning.drain.chains import (
+    CRITICAL_RATIO,
+    Job,
+    Ranking,
+)
 from hitless.orchestrator.planning.drain.destinations import (
     DrainPlan,
-    describe_shortage,
     plan_drain,
 )
 from hitless.orchestrator.planning.drain.early_start import EarlyStarts
 from hitless.orchestrator.planning.drain.fleet import Fleet
-from hitless.orchestrator.planning.drain.guests import BusyGuests, estimate_drain_s, list_guests
-from hitless.orchestrator.planning.drain.links import Link, get_drain_rate
-from hitless.orchestrator.planning.drain.ordering import HostQueue, compute_memory_budget_s
+from hitless.orchestrator.planning.drain.guests import list_guests
+from hitless.orchestrator.planning.drain.links import get_drain_rate
 from hitless.orchestrator.planning.drain.search import search_drain
-from hitless.orchestrator.planning.drain.speeds import MAX_SAMPLE_AGE_S
 from hitless.placement.model import Host
-from hitless.placement.rules import get_free_mib
 
 # While other hosts are in maintenance, no more hosts of a pool than this are planned in one call.
 _MAX_PLAN_COUNT = 12
 # A pause repeats the search every second, so it stops after this many inconclusive hosts of a pool.
 _MAX_INCOMPLETE_SEARCH_COUNT = 2
-# Hosts of one rack return together, and would then fill its uplink in the other direction too.
-_BUSY_RATIO = 0.5
+_LAST_ROUNDS_RATIO = 0.1  # Of a drain, what is left after a copy ahead.
+# Unless a host returns, a vain selection is repeated after this share of a host's maintenance.
+_RETRY_DELAY_RATIO = 0.02
+_MAX_RETRY_DELAY_S = 10.0
 
 
-@dataclasses.dataclass
-class Obstacles:
-    """Why the hosts of one exhaustive search were rejected."""
-
-    guests: list[Blocker] = dataclasses.field(default_factory=list)
-    has_busy_guest: bool = False  # It may slow down by itself.
-    has_pending_host: bool = False  # It only waits for a create or a delete to finish.
-    shortages: dict[str, tuple[int, Blocker]] = dataclasses.field(default_factory=dict)  # By pool.
-
-    def add_shortage(self, fleet: Fleet, host: Host, plan: DrainPlan) -> None:
-        """Keep each pool's smallest."""
-        known = self.shortages.get(host.pool)
-        if known is None or plan.missing_mib < known[0]:
-            self.shortages[host.pool] = plan.missing_mib, describe_shortage(fleet, host, plan)
-
-    def list_blockers(self) -> list[Blocker]:
-        return [blocker for _, blocker in self.shortages.values()] + self.guests
+class Choice(NamedTuple):
+    host: str
+    plan: DrainPlan | None = None  # None if other guests may have to make room first.
+    is_early: bool = False  # `plan` leaves some guests for a host that is returning.
 
 
 class HostSelector:
     def __init__(
-        self,
-        context: DrainContext,
-        fleet: Fleet,
-        busy_guests: BusyGuests,
-        early_starts: EarlyStarts,
+        self, context: DrainContext, fleet: Fleet, candidates: Candidates, early_starts: EarlyStarts
     ) -> None:
-        self._early_starts = early_starts
         self._context = context
         self._fleet = fleet
-        self._busy_guests = busy_guests
-        self._queue = HostQueue()
-        self._skipped_hosts: dict[str, None] = {}  # Blocked or slow ones; an ordered set.
-        self._expected_end_times: dict[str, float] = {}
+        self._candidates = candidates
+        self._early_starts = early_starts
 
-    def update(self, candidates: Mapping[str, DrainScope]) -> None:
-        """Estimate the changed hosts again; compare all candidates only if they seem to differ."""
-        for name in self._fleet.pop_changed_hosts():
-            self._queue.discard(name)
-            if name in candidates:
-                self._enqueue(name, candidates[name])
-        if len(self._queue) != len(candidates):
-            self.rebuild(candidates)
+    async def find_choice(self, request: Request) -> Choice | None:
+        """Plan a bounded number of hosts. A pool's chain decides what its next drain may cost."""
+        if not self._candidates.final_names:
+            limit = self._context.policy.max_hosts_in_maintenance
+            self._candidates.final_names = self._candidates.queue.choose_final_jobs(limit)
+        ranking, closed_pools = self._candidates.rank_chains(), self._candidates.list_closed_pools()
+        jobs = (
+            *self._candidates.list_delayed_jobs(),
+            *self._candidates.list_sample_jobs(),
+            *self._candidates.list_balancing_jobs(ranking),
+        )
+        uplink_ratios = self._candidates.compute_uplink_ratios()
+        open_jobs = (
+            job
+            for job in jobs
+            if uplink_ratios[job.rack] < 1
+            and job.host_class.pool not in closed_pools
+            and self._candidates.fits(job)
+        )
+        if choice := self._find_whole_drain(
+            self._candidates.filter_eligible(open_jobs, request), request, []
+        ):
+            return choice
+        pools = [rank for rank in ranking.pools if rank.pool not in closed_pools]
+        shortages: dict[str, list[tuple[int, str]]] = {rank.pool: [] for rank in pools}
+        for pool, is_critical in pools:
+            hosts = self._candidates.iterate_hosts(pool, ranking, request, self._candidates.fits)
+            choice = self._find_whole_drain(hosts, request, shortages[pool])
+            if not choice and is_critical:
+                choice = await self._find_costly_drain(pool, ranking, request, shortages[pool])
+            if choice:
+                return choice
+        for pool in (rank.pool for rank in pools if not rank.is_critical):
+            if choice := await self._find_costly_drain(pool, ranking, request, shortages[pool]):
+                return choice
+        if pools:
+            mean_s = self._candidates.queue.compute_work_s() / max(
+                len(self._candidates.queue.jobs), 1
+            )
+            delay_s = min(_RETRY_DELAY_RATIO * mean_s, _MAX_RETRY_DELAY_S)
+            self._candidates.retry_time = asyncio.get_running_loop().time() + delay_s
+        return None
 
-    def rebuild(self, candidates: Mapping[str, DrainScope]) -> None:
-        for name in [name for name in self._queue if name not in candidates]:
-            self._queue.discard(name)
-        for name, scope in candidates.items():
-            if name not in self._queue:
-                self._enqueue(name, scope)
+    def list_bottleneck_pools(self) -> list[str]:
+        """Return those whose chain outlasts the slots' work, although hosts are copied ahead."""
+        context, queue = self._context, self._candidates.queue
+        limit = context.policy.max_hosts_in_maintenance
+        work_s, reboots_s = queue.compute_work_s(), len(queue.jobs) * context.reboot_duration_s
+        in_slots_s = reboots_s + _LAST_ROUNDS_RATIO * max(work_s - reboots_s, 0)
+        end_s = max(work_s / (limit + len(context.copies_ahead)), in_slots_s / limit, 1e-3)
+        host_limit = CRITICAL_RATIO * work_s / end_s  # With it, a critical chain exceeds `end_s`.
+        return [
+            rank.pool for rank in self._candidates.rank_chains(host_limit).pools if rank.is_critical
+        ]
 
-    def can_postpone(self, host: Host) -> bool:
-        """Whether the slow `host` would still end before the others, if it started later."""
-        context = self._context
-        work_s = self._queue.total_drain_s + len(self._queue) * context.reboot_duration_s
-        remaining_s = work_s / context.policy.max_hosts_in_maintenance
-        drain_s = self._fleet.speeds.get_factor(host) * estimate_drain_s(host, "all_guests")
-        return drain_s + context.reboot_duration_s + MAX_SAMPLE_AGE_S < remaining_s
-
-    def mark_postponed(self, name: str) -> None:
-        """It goes first once it is no longer slow, or can no longer wait."""
-        self._skipped_hosts[name] = None
-
-    def mark_started(self, name: str, scope: DrainScope) -> None:
-        reboot_s = self._context.reboot_duration_s if scope == "all_guests" else 0
-        duration_s = estimate_drain_s(self._fleet.hosts[name], scope) + reboot_s
-        self._expected_end_times[name] = asyncio.get_running_loop().time() + duration_s
-        self._skipped_hosts.pop(name, None)
-        if scope == "all_guests":
-            self._early_starts.mark_started(name)
-
-    def mark_ended(self, name: str) -> None:
-        self._expected_end_times.pop(name, None)
-        self._early_starts.mark_ended(name)
-
-    def find_host(
-        self,
-        candidates: Mapping[str, DrainScope],
-        full_racks: Collection[str],
-        backlog_mib: Mapping[Link, float],
-    ) -> str | None:
-        """Search a bounded number of hosts for the one whose drain wastes the least time."""
-        now, fragmented = asyncio.get_running_loop().time(), []
-        busy_racks = self._find_busy_racks()
-        for names in (list(self._skipped_hosts), *self._iterate_pool_orders()):
-            order, second_order = itertools.tee(self._postpone_racks(names, busy_racks))
-            fitting = (n for n in order if n in candidates and self._fits(n, candidates[n]))
-            eligible = self._filter_eligible(fitting, candidates, full_racks)
-            options = []
-            for index, host in enumerate(itertools.islice(eligible, _MAX_PLAN_COUNT)):
-                guests = list_guests(host, candidates[host.name])
-                if not guests and candidates[host.name] != "all_guests":
-                    return host.name
-                plan = plan_drain(self._fleet, host, guests, backlog_mib)
-                if not plan.is_feasible:
-                    fragmented.append((plan.missing_mib, host.name))
-                elif plan.waste_s:
-                    options.append((plan.waste_s, index, host.name))
-                else:
-                    return host.name
-            if options:
-                return min(options)[2]
-            eligible = self._filter_eligible(second_order, candidates, full_racks)
-            whole = (host for host in eligible if candidates[host.name] == "all_guests")
-            hosts = itertools.islice(whole, _MAX_PLAN_COUNT)
-            if name := self._early_starts.find_host(hosts, backlog_mib):
-                return name
-        if not fragmented:
+    async def find_pool_choice(self, pool: str, request: Request) -> Choice | None:
+        """Like `find_choice`, in a critical pool."""
+        if pool in self._candidates.list_closed_pools():
             return None
-        # Evictions are worth a second move if they end well before the next empty host returns.
-        host = self._fleet.hosts[min(fragmented)[1]]
-        guests = list_guests(host, candidates[host.name])
-        plan = plan_drain(self._fleet, host, guests, backlog_mib, allow_evictions=True)
-        eviction_s = sum(item.guest.memory_mib for item in plan.evictions) / get_drain_rate(host)
-        wait_s = min(self._expected_end_times.values(), default=now) - now
-        return host.name if plan.is_feasible and 2 * eviction_s < wait_s else None
+        ranking, shortages = self._candidates.rank_chains(), list[tuple[int, str]]()
+        hosts = self._candidates.iterate_hosts(pool, ranking, request, self._candidates.fits)
+        return self._find_whole_drain(hosts, request, shortages) or await self._find_costly_drain(
+            pool, ranking, request, shortages
+        )
+
+    def find_next_drain(self, request: Request, excluded_pools: Container[str]) -> Choice | None:
+        """Like `find_choice`, for a host to copy ahead: each guest needs a destination now."""
+
+        def needs_copy(job: Job) -> bool:
+            is_new = job.name not in self._context.copies_ahead
+            return job.moved_mib > 0 and is_new and self._candidates.fits(job)
+
+        ranking, closed_pools = self._candidates.rank_chains(), self._candidates.list_closed_pools()
+        for pool, _ in ranking.pools:
+            if pool not in closed_pools and pool not in excluded_pools:
+                hosts = self._candidates.iterate_hosts(pool, ranking, request, needs_copy)
+                if choice := self._find_whole_drain(hosts, request, []):
+                    return choice
+        return None
 
     async def search_all_hosts(self, candidates: Mapping[str, DrainScope]) -> str | Obstacles:
         """With nothing in maintenance, try every host, and evictions too."""
-        self.rebuild(candidates)
+        self._candidates.rebuild(candidates)
         obstacles = Obstacles()
-        for pool in self._queue.list_pools(collections.Counter(), 0):
-            names = self._queue.iterate_hosts(pool, 0)
+        for pool in self._candidates.queue.list_pools():
+            names = (job.name for job in self._candidates.queue.iterate_jobs(pool, 0))
             scopes = {name: candidates[name] for name in names if name in candidates}
-            deferred = {name: scopes.pop(name) for name in list(scopes) if self._is_last(name)}
+            deferred = {
+                name: scopes.pop(name) for name in list(scopes) if self._candidates.is_last(name)
+            }
             for group in (scopes, deferred):
                 if name := await self._search_pool(group, obstacles):
                     return name
         return obstacles
+
+    def _find_whole_drain(
+        self, hosts: Iterable[Host], request: Request, shortages: list[tuple[int, str]]
+    ) -> Choice | None:
+        """Add the missing MiB and the name of each host that fails to `shortages`."""
+        for host in itertools.islice(hosts, _MAX_PLAN_COUNT):
+            scope = request.candidates[host.name]
+            if not (guests := list_guests(host, scope)) and scope != "all_guests":
+                return Choice(host.name, DrainPlan())
+            plan = plan_drain(self._fleet, host, guests, request.backlog_mib)
+            if plan.is_feasible:
+                return Choice(host.name, plan)
+            shortages.append((plan.missing_mib, host.name))
+        return None
+
+    async def _find_costly_drain(
+        self, pool: str, ranking: Ranking, request: Request, shortages: list[tuple[int, str]]
+    ) -> Choice | None:
+        """Return an early start, which may stall, or a drain for which other guests must move."""
+        if max_mib := self._early_starts.compute_max_memory_mib(pool):
+
+            def may_start_early(job: Job) -> bool:
+                return job.host_class.scope == "all_guests" and job.held_mib <= max_mib
+
+            hosts = self._candidates.iterate_hosts(pool, ranking, request, may_start_early, max_mib)
+            for host in itertools.islice(hosts, _MAX_PLAN_COUNT):
+                if plan := self._early_starts.plan_start(host, request.backlog_mib):
+                    return Choice(host.name, plan, is_early=True)
+        if not shortages or (source := self._fleet.hosts.get(min(shortages)[1])) is None:
+            return None
+        returning = self._early_starts.iterate_returning_hosts(pool)
+        end_times = [self._candidates.expected_end_times[host.name] for host in returning]
+        plan = self._plan_with_evictions(source, request.candidates[source.name])
+        # Evictions are worth a second move if they end well before the next empty host returns.
+        eviction_s = sum(item.guest.memory_mib for item in plan.evictions) / get_drain_rate(source)
+        wait_s = min(end_times, default=math.inf) - asyncio.get_running_loop().time()
+        if plan.is_feasible and 2 * eviction_s < wait_s:
+            return Choice(source.name)
+        is_stalled = (
+            self._context.has_active_maintenance and not self._candidates.count_active_hosts()[pool]
+        )
+        return await self._search_stalled_pool(pool, request) if is_stalled else None
+
+    async def _search_stalled_pool(self, pool: str, request: Request) -> Choice | None:
+        """No return will add to its spare memory, so waiting for the other pools gains nothing."""
+        change_count = self._fleet.pools[pool].change_count
+        if self._candidates.searched_change_counts.get(pool) == change_count:
+            return None
+        hosts = self._candidates.filter_eligible(
+            self._candidates.queue.iterate_jobs(pool, 0), request
+        )
+        scopes = {h.name: request.candidates[h.name] for h in itertools.islice(hosts, 64)}
+        if name := await self._search_pool(scopes, Obstacles()):
+            return Choice(name)
+        self._candidates.searched_change_counts[pool] = change_count
+        return None
 
     async def _search_pool(
         self, scopes: Mapping[str, DrainScope], obstacles: Obstacles
@@ -169,16 +208,16 @@ class HostSelector:
         missing_mib: dict[str, int] = {}
         oversized = []
         for host in hosts:
-            if self._add_guest_blockers(host, scopes[host.name], obstacles):
+            if self._candidates.add_guest_blockers(host, scopes[host.name], obstacles):
                 continue
-            if not self._has_pool_capacity(host, scopes[host.name]):
+            if not self._candidates.has_pool_capacity(host, scopes[host.name]):
                 oversized.append(host)
                 continue
             plan = self._plan_with_evictions(host, scopes[host.name])
             if not plan.is_feasible:
                 missing_mib[host.name] = plan.missing_mib
                 await asyncio.sleep(0)  # Thousands of plans must not delay the leader's lease.
-            elif _is_ready(host, scopes[host.name]):
+            elif is_ready(host, scopes[host.name]):
                 return host.name
             else:
                 obstacles.has_pending_host = True
@@ -190,7 +229,7 @@ class HostSelector:
             plan = search_drain(self._fleet, host, list_guests(host, scope), scope, plan)
             if not plan.is_feasible:
                 obstacles.add_shortage(self._fleet, host, plan)
-            elif _is_ready(host, scope):
+            elif is_ready(host, scope):
                 return host.name
             else:
                 obstacles.has_pending_host = True
@@ -204,106 +243,5 @@ class HostSelector:
                 obstacles.add_shortage(self._fleet, host, plan)
         return None
 
-    def _find_busy_racks(self) -> set[str]:
-        """Return the racks whose uplink the running drains fill."""
-        rates: collections.Counter[Link] = collections.Counter()
-        for host in filter(None, map(self._fleet.hosts.get, self._context.hosts_in_maintenance)):
-            if host.guests and host.rack_uplink_mib_per_s:
-                uplink = Link("rack_out", host.rack, host.rack_uplink_mib_per_s)
-                rates[uplink] += round(get_drain_rate(host))
-        return {link.name for link, rate in rates.items() if rate >= _BUSY_RATIO * link.mib_per_s}
-
-    def _postpone_racks(self, names: Iterable[str], racks: Collection[str]) -> Iterator[str]:
-        """Also skips the slow hosts that can wait, since they may recover meanwhile."""
-        postponed = []
-        for host in filter(None, map(self._fleet.hosts.get, names)):
-            if self._fleet.speeds.is_slow(host) and self.can_postpone(host):
-                continue
-            if host.rack in racks:
-                postponed.append(host.name)
-            else:
-                yield host.name
-        yield from postponed
-
-    def _fits(self, name: str, scope: DrainScope) -> bool:
-        return self._has_pool_capacity(self._fleet.hosts[name], scope)
-
-    def _is_last(self, name: str) -> bool:
-        """A host that stays cordoned takes no guest back, so its drain uses up memory for good.
-
-        Every other migration can be reversed, so no order of the other hosts can strand one.
-        """
-        host = self._fleet.hosts.get(name)
-        return bool(host and host.cordons and host.guests)
-
-    def _enqueue(self, name: str, scope: DrainScope) -> None:
-        if host := self._fleet.hosts.get(name):
-            self._queue.put(name, host.pool, estimate_drain_s(host, scope))
-
-    def _iterate_pool_orders(self) -> Iterator[Iterable[str]]:
-        context, hosts, now = self._context, self._fleet.hosts, asyncio.get_running_loop().time()
-        time_budget_s = self._queue.compute_time_budget_s(
-            context.wave_remaining_count,
-            context.policy.max_hosts_in_maintenance,
-            [max(end_time - now, 0) for end_time in self._expected_end_times.values()],
-            context.reboot_duration_s,
-        )
-        active_counts = collections.Counter(
-            hosts[name].pool for name in context.hosts_in_maintenance if name in hosts
-        )
-        waiting_pools = self._early_starts.list_waiting_pools()
-        for pool in self._queue.list_pools(active_counts, time_budget_s):
-            if pool in waiting_pools:
-                continue
-            memory_budget_s = compute_memory_budget_s(
-                self._fleet.pools[pool].preferred_free_mib,
-                get_drain_rate(hosts[self._queue.get_shortest_host(pool)]),
-            )
-            yield self._queue.iterate_hosts(pool, min(time_budget_s, memory_budget_s))
-
-    def _filter_eligible(
-        self,
-        names: Iterable[str],
-        candidates: Mapping[str, DrainScope],
-        full_racks: Collection[str],
-    ) -> Iterator[Host]:
-        waiting_pools = self._early_starts.list_waiting_pools()
-        for name in names:
-            host = self._fleet.hosts.get(name)
-            if host is None or name not in candidates or host.rack in full_racks or host.incoming:
-                continue
-            scope = candidates[name]
-            if (
-                not self._is_last(name)
-                and host.pool not in waiting_pools
-                and not self._add_guest_blockers(host, scope, Obstacles())
-                and _is_ready(host, scope)
-            ):
-                yield host
-
-    def _has_pool_capacity(self, host: Host, scope: DrainScope) -> bool:
-        """A necessary condition that costs no placement."""
-        if scope != "all_guests":
-            return True
-        free_mib = self._fleet.pools[host.pool].free_mib - get_free_mib(host) * (not host.cordons)
-        return free_mib - host.claimed_mib >= self._fleet.get_reserve_mib(host.pool)
-
-    def _add_guest_blockers(self, host: Host, scope: DrainScope, obstacles: Obstacles) -> bool:
-        now, guests = asyncio.get_running_loop().time(), list_guests(host, scope)
-        found = (self._busy_guests.find_blocker(guest, host, now) for guest in guests)
-        blockers = [blocker for blocker in found if blocker]
-        if blockers:
-            self._skipped_hosts[host.name] = None
-            obstacles.guests += blockers
-            obstacles.has_busy_guest |= all(
-                item.reason == "migration_not_converging" for item in blockers
-            )
-        return bool(blockers)
-
     def _plan_with_evictions(self, host: Host, scope: DrainScope) -> DrainPlan:
         return plan_drain(self._fleet, host, list_guests(host, scope), {}, allow_evictions=True)
-
-
-def _is_ready(host: Host, scope: DrainScope) -> bool:
-    """Return False while a guest is being created or deleted."""
-    return all(guest.running for guest in list_guests(host, scope))

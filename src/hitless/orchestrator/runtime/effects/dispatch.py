@@ -4,23 +4,27 @@ import asyncio
 import functools
 from typing import Any
 
-from hitless.orchestrator.control import actions, limits
+from hitless.orchestrator.control import actions, canaries, copy_ahead, limits
 from hitless.orchestrator.control.fleet import FleetCache
 from hitless.orchestrator.control.observations import JobObservations
 from hitless.orchestrator.driver import BlockedError
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.runtime.calls import call_with_retry
+from hitless.orchestrator.runtime.cordon_exchange import CordonExchange
 from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless.orchestrator.runtime.effects import preparation, soaks
+from hitless.orchestrator.runtime.effects.controls import probe_restored_host
 from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
 from hitless.orchestrator.runtime.effects.fleet_reports import FleetReporter
-from hitless.orchestrator.runtime.effects.health import check_health
+from hitless.orchestrator.runtime.effects.health import check_health, find_returned_hosts
+from hitless.orchestrator.runtime.effects.notices import issue_notices
 from hitless.orchestrator.runtime.effects.signals import check_signals
 from hitless.orchestrator.runtime.effects.steps import StepEffects
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.node_effects import Reporter
 from hitless.orchestrator.runtime.node_runner import NodeRunner
+from hitless.orchestrator.runtime.postponements import postpone_blocked_reboots
 from hitless.orchestrator.runtime.preflight import (
     require_responsive_services,
     verify_platforms,
@@ -51,8 +55,14 @@ class OperationEffects:
         self._soak_checks = soaks.SoakChecks(
             environment, operation, evidence, reporter.report_failure
         )
-        is_halted = functools.partial(limits.is_halted, environment.recorder.state, operation, jobs)
-        self.drains = DrainSupport(environment, operation, UPGRADE_OWNER, is_halted)
+        self._checked_canaries: set[tuple[str, int]] = set()
+        get_waiting_hosts = functools.partial(
+            copy_ahead.get_waiting_hosts, environment.recorder.state, fleet, jobs
+        )
+        self.drains = DrainSupport(
+            environment, operation, UPGRADE_OWNER, self._is_halted, get_waiting_hosts
+        )
+        self.cordons = CordonExchange(environment)
 
     async def perform(self, action: actions.Action[Any]) -> object:
         """Return the value of `action`, or raise BlockedError."""
@@ -60,6 +70,8 @@ class OperationEffects:
         match action:
             case actions.CheckHealth():
                 return await check_health(environment, operation, self._jobs)
+            case actions.FindReturnedHosts():
+                return await find_returned_hosts(environment)
             case actions.PrestartSuccessors(node):
                 await preparation.prestart_successors(environment, operation, node)
             case actions.RecordBaseline(node):
@@ -68,6 +80,8 @@ class OperationEffects:
                 return await self._maintain_node(node, is_adopted=plan is None)
             case actions.SelectDrain():
                 return await self._select_drain(action)
+            case actions.IssueNotices(is_selected=is_selected):
+                await issue_notices(environment, self._fleet, is_selected)
             case actions.FollowMigrations():
                 await self.drains.planner.run()
             case actions.CheckSignals(gate=gate):
@@ -77,8 +91,11 @@ class OperationEffects:
             case actions.CommitStart():
                 await environment.recorder.commit()
             case actions.SurveyNodes(part=part):
+                await call_with_retry(self.cordons.flush_releases)  # Before a step can end.
                 may_stage = action != actions.SURVEY_FLEET
                 return await self._create_reporter().survey_nodes(part, may_stage=may_stage)
+            case actions.ListHosts():
+                return await list_hosts(environment)
             case actions.ListMembers():
                 return await self._create_reporter().list_members()
             case actions.ObserveNodes(nodes=nodes):
@@ -98,12 +115,21 @@ class OperationEffects:
                 await require_responsive_services(environment)
             case actions.AdvanceStep(step=step):
                 return await steps.advance_step(step)
+            case actions.ProbeRestoredHost():
+                await probe_restored_host(environment, operation, action)
             case actions.WaitForGuest(timeout_s=timeout_s):
                 return await soaks.wait_for_guest(environment, operation, timeout_s)
             case actions.RecordWaveBaselines():
                 await soaks.record_wave_baselines(environment, operation)
             case actions.CheckWave():
                 return await self._soak_checks.check_wave()
+            case actions.CheckMigration(host, attempt_index, peers):
+                if not await self._soak_checks.check_migration(host, peers):
+                    return False
+                self._checked_canaries.add((host, attempt_index))
+                environment.recorder.notify_change()
+            case actions.RecheckHosts():
+                return await self._soak_checks.recheck_hosts()
             case actions.CheckChangedNodes(name):
                 return await self._soak_checks.check_step(name)
             case actions.FindCordonedHosts():
@@ -121,12 +147,18 @@ class OperationEffects:
                 raise TypeError(f"{action} is no action of an operation")
         return True
 
+    def _is_halted(self) -> bool:
+        is_stopped = limits.is_halted(self._fleet.state, self._operation, self._jobs)
+        return is_stopped or canaries.awaits_migration_check(self._fleet, self._checked_canaries)
+
     def _create_reporter(self) -> FleetReporter:
         return FleetReporter(self._environment, self._fleet, self._steps.transition)
 
     async def _maintain_node(self, node: str, *, is_adopted: bool) -> records.MaintenanceResult:
         transition = self._steps.transition
-        runner = NodeRunner(self._environment, transition, node, self.drains, self._reporter)
+        runner = NodeRunner(
+            self._environment, transition, node, self.drains, self._reporter, self.cordons
+        )
         result = await runner.run(is_adopted=is_adopted)
         if result != "completed":
             await asyncio.sleep(_RETRY_DELAY_S)
@@ -134,10 +166,20 @@ class OperationEffects:
 
     async def _select_drain(self, action: actions.SelectDrain) -> actions.DrainChoice:
         planner, candidates = self.drains.planner, dict(action.candidates)  # It can change.
+        blocked_hosts = action.blocked_hosts.intersection(candidates)
+        if blocked_hosts and len(blocked_hosts) == len(candidates):
+            return actions.DrainChoice()
+        for name in blocked_hosts:
+            del candidates[name]
         try:
+            if not action.is_optional:  # A pending uncordon would look like a lack of capacity.
+                await call_with_retry(self.cordons.flush_releases)
             host = await call_with_retry(lambda: planner.select_host(candidates, action.full_racks))
         except BlockedError as error:
-            return actions.DrainChoice(blockers=error.blockers)
+            environment, operation = self._environment, self._operation
+            if await postpone_blocked_reboots(environment, operation, candidates, error.blockers):
+                return actions.DrainChoice()
+            return actions.DrainChoice(blockers=() if blocked_hosts else error.blockers)
         if host is None:
             return actions.DrainChoice()
         return actions.DrainChoice(host, planner.estimate_drain_s(host, candidates[host]))

@@ -10,7 +10,9 @@ import msgspec
 
 from hitless.orchestrator.control.actions import CollectEvidence, Evidence
 from hitless.orchestrator.control.analysis.analyzer import Analyzer
+from hitless.orchestrator.control.analysis.rotation import Rotation
 from hitless.orchestrator.control.analysis.series import reduce_values
+from hitless.orchestrator.control.canaries import uses_canaries
 from hitless.orchestrator.control.observations import Failure
 from hitless.orchestrator.control.pauses import merge_failures
 from hitless.orchestrator.control.soaks import is_soak_due
@@ -31,7 +33,6 @@ from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.usage import UsageEvidence
 from hitless.rpc.tasks import run_concurrently
 
-_MAX_NODE_COUNT = 16  # Observed in each role.
 _REFERENCE_COUNT = 5
 _MAX_RECORDED_INTERVAL_COUNT = 3600
 
@@ -46,12 +47,14 @@ class EvidenceCollector:
         self._sources: list[Driver | UsageEvidence] = []
         self._inventory: dict[str, Node] = {}
         self._planned_names: list[str] = []
+        self._rotation = Rotation()
         self._host_names = {node.name for node in operation.plan.nodes if node.runs_guests}
         self._probed_roles: frozenset[str] = frozenset()
         self._previous_states: dict[str, NodeState] = {}
         self._started_s: float | None = None
         self._missing_since_s: dict[tuple[str, str], float] = {}
         self._inconclusive_since_s: dict[tuple[str, str], float] = {}
+        self._undecided_since_s: dict[tuple[str, str], float] = {}
         self._collected_s: float | None = None  # When the latest interval ended.
         # By a soak's start time: for how long every node was reachable.
         self._sampled_durations_s: dict[float, float] = {}
@@ -76,7 +79,7 @@ class EvidenceCollector:
 
     async def stop_collection(self) -> None:
         self._started_s, self._previous_states, self._missing_since_s = None, {}, {}
-        self._inconclusive_since_s, self._collected_s = {}, None
+        self._inconclusive_since_s, self._undecided_since_s, self._collected_s = {}, {}, None
         await call_with_retry(self._environment.driver.stop_evidence)
 
     async def collect_interval(
@@ -111,7 +114,10 @@ class EvidenceCollector:
             key: self._missing_since_s.get(key, now_s) for key in self._analyzer.list_missing()
         }
         keys = self._analyzer.list_inconclusive()
-        if keys or self._analyzer.is_undecided():  # Alternating causes must not defer the pause.
+        self._undecided_since_s = {
+            key: self._undecided_since_s.get(key, now_s) for key in self._analyzer.list_undecided()
+        }
+        if keys or self._undecided_since_s:  # Alternating causes must not defer the pause.
             self._inconclusive_since_s = dict.fromkeys(keys, now_s) | self._inconclusive_since_s
         else:
             self._inconclusive_since_s = {}
@@ -119,8 +125,11 @@ class EvidenceCollector:
             await self._load_inventory()
         return Evidence(
             now_s - self._started_s,
-            {key: now_s - since_s for key, since_s in self._missing_since_s.items()},
-            self._analyzer.is_undecided(),
+            {
+                key: now_s - since_s - self._analyzer.metrics[key[1]].start_timeout_s
+                for key, since_s in self._missing_since_s.items()
+            },
+            {key: now_s - since_s for key, since_s in self._undecided_since_s.items()},
             self._probed_roles,
             {key: now_s - since_s for key, since_s in self._inconclusive_since_s.items()},
             await self._find_cordons({node for node, _ in self._missing_since_s}),
@@ -194,16 +203,19 @@ class EvidenceCollector:
         return []
 
     def _select_nodes(self) -> list[Node]:
-        """Canaries come first. A node stays selected while there is room, to keep its probes."""
-        canaries = sorted(
-            node for nodes in self.operation.soaks.canaries.values() for node in nodes
-        )
+        """The first node of each class stays selected, since it shows a late defect first."""
+        soaks, analyzer = self.operation.soaks, self._analyzer
+        canaries = sorted(node for nodes in soaks.canaries.values() for node in nodes)
+        changes = reversed(soaks.changes.values())
+        first_nodes = {(item.role, soaks.get_class(item.node)): item.node for item in changes}
         deferred_hosts = self._environment.recorder.state.deferred_hosts
-        by_role = collections.defaultdict(list)
-        for name in dict.fromkeys([*canaries, *self._planned_names, *self._previous_states]):
-            if (node := self._inventory.get(name)) and name not in deferred_hosts:
-                by_role[node.role].append(node)
-        return [node for nodes in by_role.values() for node in nodes[:_MAX_NODE_COUNT]]
+        roles = {n: node.role for n, node in self._inventory.items() if n not in deferred_hosts}
+        pinned = [*sorted(first_nodes.values()), *self._planned_names]
+        hosts = {node: None for node, item in soaks.changes.items() if item.runs_guests}
+        now_s = asyncio.get_running_loop().time()
+        self._rotation.end_turns(now_s, analyzer.list_suspects(), analyzer.has_required_samples)
+        names = self._rotation.select_nodes(roles, canaries, pinned, hosts, now_s)
+        return [self._inventory[name] for name in names]
 
     def _find_shared_step(self) -> PlanStep | None:
         """Return the step that has changed all nodes at once, and has not soaked."""
@@ -216,16 +228,21 @@ class EvidenceCollector:
     ) -> NodeState:
         soaks = self.operation.soaks
         phase: Phase
-        if shared_step:
+        change = soaks.changes.get(node.name)
+        if shared_step and not self._is_canary(node.name):
             phase, cause = "shared", shared_step.name
-        elif change := soaks.changes.get(node.name):
+        elif change:
             is_canary = node.name in soaks.canaries.get(change.role, ())
             phase, cause = "canary" if is_canary else "changed", change.role
         else:
             phase, cause = "unchanged", ""
-        if action.is_outage or (node.name in action.unreachable_nodes and not shared_step):
+        if action.is_outage or (node.name in action.unreachable_nodes and phase != "shared"):
             phase = "unreachable" if cause else phase
         return NodeState(node.role, phase, f"{cause}#{soaks.attempt_index}")
+
+    def _is_canary(self, node: str) -> bool:
+        parts = (part for part, nodes in self.operation.soaks.canaries.items() if node in nodes)
+        return any(uses_canaries(self.operation, part) for part in parts)
 
     async def _report_comparisons(
         self, harmful: list[Comparison], report_failure: Callable[[Failure], None]
@@ -236,7 +253,10 @@ class EvidenceCollector:
             for item in harmful
         )
         shared_step, changes = self._find_shared_step(), self.operation.soaks.changes
-        soak = shared_step.name if shared_step else f"role:{changes[harmful[0].node].role}"
+        if shared_step and not all(self._is_canary(item.node) for item in harmful):
+            soak = shared_step.name
+        else:
+            soak = f"role:{changes[harmful[0].node].role}"
         self.record_regression(soak, blockers)
         report_failure(Failure(blockers, needs_operator=True))
         await call_with_retry(lambda: self._environment.driver.set_preferred(()))
@@ -247,12 +267,14 @@ class EvidenceCollector:
         """Pause the operation, and have what may have caused `blockers` reverted."""
         nodes, steps = set[str](), list[str]()
         if not self.operation.find_rollback_boundary():
-            if shared_step := self._find_shared_step():
-                steps = self._list_reversible_steps(shared_step)
-            else:
-                nodes = self._select_nodes_to_restore(
-                    {*map(get_subject_node, blockers), *failed_nodes}
-                )
+            shared_step = self._find_shared_step()
+            harmed = {*map(get_subject_node, blockers), *failed_nodes}
+            # A rare failure can show first on any node, so neither an expansion nor the canary
+            # that soaks beside it can be cleared.
+            nodes = self._select_nodes_to_restore(set() if shared_step else harmed)
+            steps = self._list_reversible_steps(shared_step, nodes) if shared_step else []
+            if steps == ["activate"]:
+                nodes |= self._select_isolated_hosts(harmed)
         recorder, comparisons = self._environment.recorder, tuple(self._analyzer.list_comparisons())
         recorder.submit(
             records.HarmFound(soak, comparisons, blockers, tuple(sorted(nodes)), tuple(steps))
@@ -271,16 +293,34 @@ class EvidenceCollector:
         if operation.is_analyzed:
             parts |= {node: part for part, nodes in soaks.canaries.items() for node in nodes}
             for node, item in self._environment.recorder.state.maintenances.items():
-                if not (item.job or item.harm or soaks.has_soaked(item.start.role, node)):
+                if not (
+                    item.job
+                    or item.harm
+                    or item.is_early
+                    or soaks.has_soaked(item.start.role, node)
+                ):
                     parts[node] = item.start.role
         return {n for n, part in parts.items() if f"role:{part}" not in operation.finished_steps}
 
-    def _list_reversible_steps(self, shared_step: PlanStep) -> list[str]:
+    def _select_isolated_hosts(self, harmed: set[str]) -> set[str]:
+        """Activation changes all hosts alike, so harm on a minority comes from their own change."""
+        plan, changes = self.operation.plan, self.operation.soaks.changes
+        affected = (harmed | self._analyzer.list_suspects()) & self._host_names
+        if plan.services or 2 * len(affected) >= len(self._host_names & {*self._previous_states}):
+            return set()
+        dependencies = {name for step in plan.steps if step.kind == "role" for name in step.after}
+        hosts = harmed & affected & changes.keys()
+        return {host for host in hosts if f"role:{changes[host].role}" not in dependencies}
+
+    def _list_reversible_steps(self, shared_step: PlanStep, restored_nodes: set[str]) -> list[str]:
         operation, state = self.operation, self._environment.recorder.state
         if shared_step.name not in operation.finished_steps:
             return []
         # A node that runs a newer release, also of a replaced upgrade, needs the expanded schema.
-        is_in_use = state.completed_releases or len(operation.plan.nodes) < len(self._inventory)
+        is_in_use = len(operation.plan.nodes) < len(self._inventory) or any(
+            node not in restored_nodes or f"role:{part}" in operation.finished_steps
+            for node, part in state.completed_releases
+        )
         # After a restore, no node is known to be unchanged.
         is_in_use = is_in_use or not state.unchanged_nodes
         if shared_step.kind == "expand" and (is_in_use or operation.plan.replaced_releases):
@@ -290,11 +330,10 @@ class EvidenceCollector:
 
 
 def _select_planned_nodes(plan: Plan) -> list[str]:
-    """Of each role: the likely canaries, the last nodes to change, and the first of each wave."""
+    """Of each role: the likely canaries, and as references the last nodes to change."""
     selected: list[str] = []
     for role in dict.fromkeys(node.role for node in plan.nodes):
         nodes = [node for node in plan.nodes if node.role == role]
         selected += {node.hardware_class: node.name for node in reversed(nodes)}.values()
         selected += (node.name for node in nodes[-_REFERENCE_COUNT:])
-        selected += (nodes[index].name for index in plan.wave_sizes if index < len(nodes))
     return selected

@@ -72,7 +72,10 @@ class FleetReporter:
 
     def _find_remaining(self, survey: Survey, hosts: Mapping[str, Host]) -> list[NodePlan]:
         platforms, reboots = self._state.platforms, self._state.pending_reboots
-        return find_remaining_nodes(self._transition, survey, platforms, hosts, reboots)
+        postpones = self._fleet.operation.postpones_reboots
+        return find_remaining_nodes(
+            self._transition, survey, platforms, hosts, reboots, postpones_reboots=postpones
+        )
 
     def _list_remaining_hosts(self, survey: Survey) -> list[str]:
         nodes = self._find_remaining(survey, {})

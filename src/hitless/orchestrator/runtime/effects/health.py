@@ -43,6 +43,7 @@ async def _check_health(
         manifest = environment.get_transition(operation.plan).new.manifest
         if _has_failed_dependency(manifest, await driver.list_nodes(), members):
             return Health(tuple(describe_unreachable(members)), has_failed_dependency=True)
+    unreachable_nodes = frozenset(member.node for member in members)
     members = [item for item in members if not is_exempt(state, operation, item, changing_nodes)]
     suspect_nodes: frozenset[str] = frozenset()
     if members and await _refuses_source_release(environment, operation):
@@ -52,9 +53,24 @@ async def _check_health(
     return Health(
         (*member_blockers, *cloud_blockers, *flatten_blockers(stalled)),
         suspect_nodes=suspect_nodes,
+        unreachable_nodes=unreachable_nodes,
+        restarting_nodes=unreachable_nodes & changing_nodes,
         checked_pause=pause,
         node_agent_blockers=await _check_node_agents(environment, pause.blockers if pause else ()),
     )
+
+
+async def find_returned_hosts(environment: Environment) -> tuple[str, ...]:
+    """A pending action may have stopped a host's members, so then its node agent suffices."""
+    state = environment.recorder.state
+    members = await call_with_retry(lambda: environment.driver.list_members(unreachable_only=True))
+    silent_hosts = {member.node for member in members}
+    silent_hosts -= {node for node, item in state.maintenances.items() if item.pending}
+    waiting = {node for node, item in state.maintenances.items() if not item.has_slot}
+    answers, _ = await _ask_node_agents(
+        environment, (waiting | state.lost_hosts.keys()) - silent_hosts
+    )
+    return tuple(sorted(answers))
 
 
 async def _refuses_source_release(environment: Environment, operation: Operation) -> bool:
@@ -86,8 +102,13 @@ async def _check_node_agents(
     if not (names := names - environment.recorder.state.deferred_hosts):
         return ()
     names &= {node.name for node in await environment.driver.list_nodes()}
+    return tuple(flatten_blockers((await _ask_node_agents(environment, names))[1]))
 
+
+async def _ask_node_agents(
+    environment: Environment, names: Iterable[str]
+) -> tuple[dict[str, None], dict[str, tuple[Blocker, ...]]]:
     async def check_node_agent(node: str) -> None:
         await call_with_retry(lambda: environment.nodes.get_status(node), node, node_retry_s=0)
 
-    return tuple(flatten_blockers((await map_concurrently(check_node_agent, sorted(names)))[1]))
+    return await map_concurrently(check_node_agent, sorted(names))

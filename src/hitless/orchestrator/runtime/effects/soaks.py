@@ -1,10 +1,12 @@
 """Collects the evidence of a soak from the nodes that the operation has completed."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+import math
+from collections.abc import Callable, Collection, Mapping
 from typing import NoReturn
 
 from hitless.orchestrator.control.actions import NodeCheck
+from hitless.orchestrator.control.failure_budget import is_canary
 from hitless.orchestrator.control.node.gate import names_other_node
 from hitless.orchestrator.control.observations import Failure
 from hitless.orchestrator.driver import BlockedError, Blocker
@@ -19,6 +21,9 @@ from hitless.orchestrator.runtime.environment import Environment
 from hitless.protocol.installation import is_hitless_release
 
 _GUEST_POLL_INTERVAL_S = 0.5
+_MAX_RECHECK_COUNT = 64
+_MAX_QUICK_RECHECK_COUNT = 16  # Without soaks, the checks compete with the handoffs.
+_CONFIRMATION_DELAY_S = 10.0
 _REASONS_WITHOUT_HARM = ("member_unreachable", "api_unhealthy")
 
 
@@ -71,11 +76,21 @@ class SoakChecks:
     async def check_wave(self) -> NodeCheck:
         operation = self._operation
         hosts = [n for n in _list_hosts(self._environment, operation) if n in operation.baselines]
+        return await self._check_hosts(f"wave:{operation.wave_index + 1}", hosts)
+
+    async def recheck_hosts(self) -> NodeCheck:
+        """Check hosts of all ages, from the first that has changed."""
+        available = set(_list_hosts(self._environment, self._operation))
+        hosts = [node for node in self._operation.soaks.changes if node in available]
+        max_count = _MAX_RECHECK_COUNT if self._operation.is_analyzed else _MAX_QUICK_RECHECK_COUNT
+        return await self._check_hosts("ramp", hosts[:: math.ceil(len(hosts) / max_count) or 1])
+
+    async def _check_hosts(self, soak: str, hosts: list[str]) -> NodeCheck:
+        operation = self._operation
         if operation.rules.tolerates_source_failures:
             # No release is left to restore, so a resume accepts the hosts as they are.
             hosts = [node for node in hosts if node in operation.known_blockers]
-        baselines = {node: operation.baselines[node] for node in hosts}
-        return await self._check_nodes(f"wave:{operation.wave_index + 1}", hosts, baselines)
+        return await self._check_nodes(soak, hosts, dict(operation.baselines))
 
     async def check_step(self, step: str) -> NodeCheck:
         """After a role's canaries, check those; after a change of all nodes, each changed one."""
@@ -86,6 +101,24 @@ class SoakChecks:
             if node not in deferred_hosts and step in (f"role:{change.role}", "activate")
         ]
         return await self._check_nodes(step, nodes, {})
+
+    async def check_migration(self, host: str, peers: Collection[str]) -> bool:
+        """Return False if the driver has no result yet."""
+        soaks = self._operation.soaks
+        names = sorted(set(peers) - soaks.changes.keys())
+        names.sort(key=lambda name: soaks.get_class(name) != soaks.get_class(host))
+        if not names:
+            return True
+        blockers = await call_with_retry(lambda: self._driver.check_migration(host, names))
+        if any(item.reason == "guest_probe_failed" for item in blockers or ()):
+            # An unreachable canary proves nothing about the release.
+            await call_with_retry(lambda: self._environment.nodes.get_status(host), host)
+            if change := soaks.changes.get(host):
+                await self._report_failures(f"role:{change.role}", {host: tuple(blockers or ())})
+            return False
+        if blockers:
+            raise BlockedError(*blockers)
+        return blockers is not None
 
     async def _check_nodes(
         self, soak: str, nodes: list[str], baselines: Mapping[str, bytes]
@@ -98,12 +131,23 @@ class SoakChecks:
             lambda node: self._check_node(node, baselines.get(node)),
             [node for node in nodes if node in registered],
         )
-        if failures:  # The operator may have removed a node meanwhile.
+        if failures:  # A node may have been removed, or entered maintenance, meanwhile.
             registered = await self._list_registered_names()
+            registered -= self._environment.recorder.state.maintenances.keys()
             failures = {node: items for node, items in failures.items() if node in registered}
         if failures:
             await self._report_failures(soak, failures)
         return tuple(node for node, has_target in results.items() if not has_target)
+
+    def _needs_confirmation(self, node: str, blockers: Collection[Blocker]) -> bool:
+        """Among hundreds of hosts one stalls by chance, so lost probes count if they recur once."""
+        operation = self._operation
+        return (
+            operation.wave_index > 0
+            and node in operation.completed_hosts
+            and all(item.reason == "guest_probe_failed" for item in blockers)
+            and not is_canary(self._environment.recorder.state, operation, node, ())
+        )
 
     async def _list_registered_names(self) -> set[str]:
         return {node.name for node in await call_with_retry(self._driver.list_nodes)}
@@ -112,7 +156,9 @@ class SoakChecks:
         """Return False if the node no longer runs the target."""
         environment, operation, driver = self._environment, self._operation, self._driver
         transition = environment.get_transition(operation.plan)
-        target, change = transition.target.manifest, operation.soaks.changes[node]
+        target, change = transition.target.manifest, operation.soaks.changes.get(node)
+        if change is None:  # Harm has restored it meanwhile.
+            return False
         status = await call_with_retry(lambda: environment.nodes.get_status(node), node)
         if not has_selected(status, target, list_excluded_components(transition, change.role)):
             return False
@@ -121,8 +167,13 @@ class SoakChecks:
         checks: list[gates.Check] = [lambda: driver.check_node(node, baseline)]
         if change.runs_guests:
             checks.append(lambda: environment.run_hooks("check_host", node, target.release))
-        known = operation.known_blockers[node] if operation.rules.tolerates_source_failures else ()
-        if blockers := await gates.run_gate(environment, node, checks, known_blockers=known):
+        is_tolerant = operation.rules.tolerates_source_failures
+        known = operation.known_blockers.get(node, ()) if is_tolerant else ()
+        blockers = await gates.run_gate(environment, node, checks, known_blockers=known)
+        if blockers and self._needs_confirmation(node, blockers):
+            await asyncio.sleep(_CONFIRMATION_DELAY_S)
+            blockers = await gates.run_gate(environment, node, checks, known_blockers=known)
+        if blockers:
             raise BlockedError(*blockers)
         return True
 

@@ -14,6 +14,7 @@ from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import rules
 from hitless.orchestrator.runtime.jobs.drain import empty_host
 from hitless.orchestrator.runtime.node_runner import NodeRunner
+from hitless.orchestrator.runtime.selection import require_budgets
 from hitless.orchestrator.runtime.survey import list_guests
 from hitless.protocol.node_api import NodeStatus, StaleEpochError
 
@@ -141,6 +142,8 @@ async def _build_job(
     release: str,
     reboot: records.RebootPending | None,
 ) -> records.JobStarted:
+    if kind in ("reboot", "switch"):  # The others repair a node that cannot serve.
+        await require_budgets(environment, node.name)
     roles = environment.get_bundle(release).manifest.roles
     return records.JobStarted(
         node.name,

@@ -70,7 +70,8 @@ class JobQueue:
             reboot = self._state.pending_reboots.get(node)
             command = "host reboot" if reboot and not reboot.is_automatic else "node update"
             remedy = (
-                f"Read the node's log and fix the cause, then run `hitless {command} {node}`;"
+                f"Fix the cause (`hitless node logs {node}` has more), then run"
+                f" `hitless {command} {node}`;"
                 f" or stop its node agent and run `hitless host remove {node}`."
             )
             statuses += (replace(item, remedy=remedy) for item in describe_blockers(blockers))

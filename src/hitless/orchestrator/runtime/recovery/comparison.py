@@ -84,6 +84,10 @@ def compare_headers(
                 f" delete {HEADER_FILE_NAME} on the nodes whose history is to be discarded"
             )
         fleet, lost_position = latest.fleet, latest.position
+    elif not headers and (replaced := state.recovery.replaced) and state.is_restored:
+        is_same_fleet = fleet_id in ("", replaced.fleet.fleet_id)
+        if is_same_fleet and state.recovery.lacks_position(replaced.position):
+            fleet, lost_position = replaced.fleet, replaced.position
     has_quorum = len(failures) < count_witnesses(node_count)
     return Finding(fleet, headers, lost_position, tuple(sorted(failures)), has_quorum)
 

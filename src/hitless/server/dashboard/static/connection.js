@@ -80,7 +80,7 @@ export class Connection {
     }
   }
 
-  // With `body`, the request is a command. It goes to one server, and is never repeated.
+  // With `body`, the request is a command or a slow read. It goes to one server, and is never repeated.
   async sendRequest(path, body, origin = this.origin) {
     let response, reply;
     try {

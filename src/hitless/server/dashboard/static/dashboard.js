@@ -7,10 +7,15 @@ import { clearDescribedNodes, describeElement, getElement, setChildren } from ".
 import { renderFleet } from "./fleet.js";
 import { formatDuration, formatName, formatTime } from "./format.js";
 import { renderNode } from "./node.js";
+import { isWaitingForWindow } from "./nodes.js";
 import { renderPanels } from "./panels.js";
+import { renderPolicy } from "./policy.js";
+import { renderReports } from "./reports.js";
+import { attachSelection } from "./selection.js";
 import { renderTiming } from "./timing.js";
 
 const AGE_INTERVAL_MS = 250;
+const ROLE_NOTES = { viewer: " (read-only)", oncall: " (pause and resume)" };
 let connection = null;
 
 function signIn(text) {
@@ -36,9 +41,9 @@ function signIn(text) {
     },
     onError(origin, error) {
       if (error.code === "unauthenticated" && origin === location.origin) {
-        signOut(connection.snapshot
-          ? "The server no longer accepts your token."
-          : "This token is not known. Check that you copied all of it.");
+        if (error.message.includes(" expired at ")) signOut("Your token has expired.");
+        else if (connection.snapshot) signOut("The server no longer accepts your token.");
+        else signOut("This token is not known. Check that you copied all of it.");
       } else if (!connection.snapshot) {
         showTokenError(`Still trying, because the server has no data: ${error.message}.`);
       }
@@ -69,8 +74,12 @@ function renderSnapshot() {
   const [server] = connection.servers.find(([, origin]) => origin === connection.origin) ?? [connection.origin];
   setChildren(getElement("session"),
     `As of ${formatTime(snapshot.status.time)}, from ${server}. The leader is ${snapshot.leader}. `,
-    `Signed in as ${snapshot.user}${snapshot.role === "viewer" ? " (read-only)" : ""}.`);
+    `Signed in as ${snapshot.user}${ROLE_NOTES[snapshot.role] ?? ""}`,
+    snapshot.token_expires_at ? ` until ${formatTime(snapshot.token_expires_at)}.` : ".");
   renderPanels(snapshot);
+  renderPolicy(snapshot);
+  renderReports(connection);
+  attachSelection(connection, renderSnapshot);
   renderFleet(snapshot);
   renderCharts(snapshot);
   renderNode(connection);
@@ -81,10 +90,11 @@ function renderSnapshot() {
 function renderAge() {
   if (!connection?.snapshot) return;
   const { isStale, snapshot: { status } } = connection;
-  const state = `${isStale ? "was " : ""}${formatName(status.state)}`;
+  const stateName = isWaitingForWindow(status) ? "waiting_for_window" : status.state;
+  const state = `${isStale ? "was " : ""}${formatName(stateName)}`;
   document.title = `hitless: ${isStale ? "not updating" : state}`;
   document.body.classList.toggle("stale", isStale);
-  getElement("state").dataset.state = isStale ? "" : status.state;
+  getElement("state").dataset.state = isStale ? "" : stateName;
   setChildren(getElement("state"), state);
   renderCommands(connection);
   getElement("stale").hidden = !isStale;

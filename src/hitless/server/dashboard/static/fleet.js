@@ -3,6 +3,7 @@
 import { describeElement, getElement, setChildren } from "./dom.js";
 import { formatDuration, formatNumber } from "./format.js";
 import { describeNodeLink, getNodeHash, getSelectedName, getStateLabel, isCordoned, isUnreachable, listNodes } from "./nodes.js";
+import { getSelectedHosts } from "./selection.js";
 
 const DENSE_NODE_COUNT = 600;
 const SPARSE_NODE_COUNT = 80;
@@ -23,8 +24,9 @@ export function renderFleet(snapshot) {
   ];
   if (!nodes.some((node) => node.name === focusedName)) focusedName = groups[0]?.[1][0].name;
   const [isSparse, selectedName] = [nodes.length <= SPARSE_NODE_COUNT, getSelectedName()];
+  const selectedHosts = getSelectedHosts();
   const describeCell = (node) => {
-    const flags = [isUnreachable(node) && "unreachable", isCordoned(node) && "cordoned"].filter(Boolean);
+    const flags = [isUnreachable(node) && "unreachable", isCordoned(node) && "cordoned", selectedHosts?.has(node.name) === false && "unselected"].filter(Boolean);
     return describeElement("button", {
       key: node.name,
       class: ["cell", node.state, ...flags].join(" "),

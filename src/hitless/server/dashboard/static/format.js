@@ -8,10 +8,12 @@ export const formatName = (name) => name.replaceAll("_", " ");
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatMemory = (mib) => (mib < 1024 ? `${Math.round(mib)} MiB` : `${formatValue(mib / 1024)} GiB`);
 
+const getOffsetMinutes = (time) => -new Date(time * 1000).getTimezoneOffset();
+export const formatLocalTime = (time) => new Date((time + getOffsetMinutes(time) * 60) * 1000).toISOString().slice(0, 19);
+
 // Returns the date, the time and the browser's zone, as in "2027-01-09 03:15:00 UTC+1".
 export function formatTime(time) {
-  const offsetMinutes = -new Date(time * 1000).getTimezoneOffset();
-  const local = new Date((time + offsetMinutes * 60) * 1000).toISOString().slice(0, 19).replace("T", " ");
+  const [offsetMinutes, local] = [getOffsetMinutes(time), formatLocalTime(time).replace("T", " ")];
   const [hours, minutes] = [Math.floor(Math.abs(offsetMinutes) / 60), Math.abs(offsetMinutes) % 60];
   const offset = `${offsetMinutes < 0 ? "-" : "+"}${hours}${minutes ? `:${minutes}` : ""}`;
   return `${local} UTC${offsetMinutes ? offset : ""}`;

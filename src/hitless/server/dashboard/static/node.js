@@ -1,12 +1,13 @@
 // The details and the history of the node that the URL's fragment names.
 
 import { describeElement, getElement, setChildren } from "./dom.js";
-import { formatCount, formatMemory } from "./format.js";
+import { formatCount, formatMemory, formatName, formatTime } from "./format.js";
 import { describeNodeLink, getNodeHash, getSelectedName, getStateLabel, listNodes } from "./nodes.js";
-import { describeFacts, describeJournal } from "./panels.js";
+import { describeFacts, describeJournal, describeWait } from "./panels.js";
 
 const MAX_LINE_COUNT = 200;
 const MAX_MATCH_COUNT = 10;
+const SHOWN_LABELS = ["name", "role", "rack", "pool"]; // Other facts have them.
 const isPathSegment = (name) => !/^\.\.?$|\//.test(name); // No node has any other name.
 const listMatches = (text) => names.filter((name) => name.toLowerCase().includes(text.toLowerCase()));
 const panel = getElement("node");
@@ -21,6 +22,7 @@ export function renderNode(connection) {
   const isNew = view?.name !== name || view.connection !== connection;
   if (isNew) {
     view = { connection, name, detail: isPathSegment(name) ? null : {}, error: "", isLoading: false };
+    for (const id of ["node-log", "node-log-note", "node-log-component"]) setChildren(getElement(id));
     getSelection().removeAllRanges(); // A selection would hold the previous node's history.
   }
   renderView(view);
@@ -50,6 +52,21 @@ function renderView({ connection: { snapshot }, name, detail, error }) {
   setChildren(getElement("node-facts"), describeFacts(facts));
   setChildren(getElement("node-note"), error ? describeElement("b", { class: "error" }, `not updating: ${error}`) : note);
   setChildren(getElement("node-history"), describeJournal(history));
+  getElement("node-log-form").hidden = !node || snapshot.role === "viewer";
+  const components = ["", ...new Set((detail?.members ?? []).map((member) => member.component))];
+  setChildren(getElement("node-log-component"), components.map((value) => describeElement("option", { key: value, value }, value || "node agent")));
+}
+
+async function loadLog(loaded) {
+  const [output, note] = [getElement("node-log"), getElement("node-log-note")];
+  const query = new URLSearchParams({ lines: MAX_LINE_COUNT, component: getElement("node-log-component").value });
+  const request = loaded.logRequest = loaded.connection.sendRequest(`/nodes/${encodeURIComponent(loaded.name)}/logs?${query}`, {});
+  setChildren(note, "loading");
+  const { source, lines = [], error } = await request.catch((cause) => ({ error: cause.message }));
+  if (loaded !== view || request !== loaded.logRequest || loaded.connection.isClosed) return;
+  setChildren(note, error ? describeElement("b", { class: "error" }, error) : `${source}, as of ${formatTime(loaded.connection.snapshot.status.time)}`);
+  setChildren(output, lines.join("\n"));
+  output.scrollTop = output.scrollHeight;
 }
 
 function describeMatches(text) {
@@ -64,12 +81,16 @@ function listFacts(node, status, detail) {
   const memory = `${formatMemory(node.claimed_mib)} of ${formatMemory(node.memory_mib)}`;
   const members = (detail?.members ?? []).map(({ component, release, reachable }) =>
     describeElement("div", { class: reachable ? "" : "error" }, `${component} ${release}${reachable ? "" : ", unreachable"}`));
+  const wait = status.waits.find((item) => item.node === node.name);
+  const labels = Object.entries(detail?.labels ?? {}).filter(([key]) => !SHOWN_LABELS.includes(key)).map(([key, value]) => describeElement("div", {}, `${key}=${value}`));
   return [
     ["State", getStateLabel(node.state, status), activity],
+    wait && ["Waiting", formatName(wait.reason), describeWait(wait)],
     ["Role", node.role, [node.rack && `rack: ${node.rack}`, node.pool && `pool: ${node.pool}`].filter(Boolean).join(", ")],
     ["Release", node.releases.join(" and ") || "not reported", node.pending_reboot && `reboot pending for ${node.pending_reboot}`],
     node.memory_mib && ["Load", formatCount(node.guest_count, "guest"), memory],
     ["Cordoned by", node.cordons.join(", ") || "nobody"],
+    labels.length && ["Labels", "", labels],
     members.length && ["Members", "", members],
   ];
 }
@@ -79,6 +100,10 @@ function closePanel() {
   (getElement("fleet").querySelector("[aria-current]") ?? getElement("node-name")).focus();
 }
 
+getElement("node-log-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  loadLog(view);
+});
 getElement("node-close").addEventListener("click", closePanel);
 panel.addEventListener("keydown", (event) => event.key === "Escape" && closePanel());
 

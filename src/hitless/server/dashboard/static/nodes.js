@@ -4,6 +4,8 @@ import { describeElement } from "./dom.js";
 
 export const listNodes = (snapshot) => [...snapshot.other_nodes, ...snapshot.hosts];
 export const isActive = (status) => Boolean(status.direction) && !status.finished_at;
+export const isWaitingForWindow = (status) =>
+  status.state === "paused" && !status.needs_resume && Boolean(status.next_window) && status.blockers.every(({ reason }) => reason === "window_closing");
 export const isUnreachable = (node) => !node.reachable && !node.is_maintained;
 export const isCompleted = (node) => node.is_completed || node.state === "completed";
 export const isCordoned = (node) => node.cordons.length > 0 && !node.is_maintained;

@@ -1,8 +1,8 @@
 // The panels that show text and tables.
 
 import { describeElement, getElement, setChildren } from "./dom.js";
-import { formatCount, formatDuration, formatMemory, formatNumber, formatOffset, formatTime, formatValue } from "./format.js";
-import { countProgress, describeNodeLink, isActive, isCordoned, isUnreachable, listNodes } from "./nodes.js";
+import { formatCount, formatDuration, formatMemory, formatName, formatNumber, formatOffset, formatTime, formatValue } from "./format.js";
+import { countProgress, describeNodeLink, isActive, isCordoned, isUnreachable, isWaitingForWindow, listNodes } from "./nodes.js";
 
 const MAX_ITEM_COUNT = 6;
 const FAILURE_PATTERN = /^(paused|node_failed|harm_found)|\b(state=(failed|aborted)|result=restored)\b/;
@@ -14,7 +14,7 @@ export const describeRow = (attributes, ...cells) =>
 export const describeHeader = (labels) =>
   describeElement("tr", { key: "" }, labels.map((label) => describeElement("th", { scope: "col" }, label)));
 
-function limitItems(items, describeItem) {
+export function limitItems(items, describeItem) {
   const hiddenCount = items.length - MAX_ITEM_COUNT;
   const shown = items.slice(0, MAX_ITEM_COUNT).map((item) => describeElement("li", {}, describeItem(item)));
   return describeElement("ul", {}, shown, hiddenCount > 0 && describeElement("li", {}, `and ${formatNumber(hiddenCount)} more`));
@@ -38,7 +38,7 @@ export function describeJournal(lines) {
 }
 
 // Prose marks commands with backticks.
-const describeProse = (text) => text.split("`").map((part, index) => (index % 2 ? describeElement("code", {}, part) : part));
+export const describeProse = (text) => text.split("`").map((part, index) => (index % 2 ? describeElement("code", {}, part) : part));
 
 export function describeBlockers(blockers, nodeNames = new Set()) {
   return [...Map.groupBy(blockers, (blocker) => blocker.reason)].map(([reason, group]) =>
@@ -51,6 +51,8 @@ export function describeBlockers(blockers, nodeNames = new Set()) {
       describeElement("p", { class: "muted" }, describeProse(group[0].remedy))));
 }
 
+export const describeWait = ({ detail, until }) => [describeProse(detail), until && `; until ${formatTime(until)}`];
+
 export function formatOperation({ direction, source_release: source, target_release: target, replaced_releases: replaced }) {
   return `${direction} from release ${source} to ${target}${replaced.length ? `, replacing ${replaced.join(", ")}` : ""}`;
 }
@@ -61,11 +63,14 @@ export function renderPanels(snapshot) {
   const release = status.version ? `release ${status.version.contracted}` : "the cloud does not report its release";
   setChildren(getElement("headline"), isActive(status) ? formatOperation(status) : release);
   getElement("blockers").hidden = !status.blockers.length;
+  getElement("blockers").classList.toggle("expected", isWaitingForWindow(status));
   setChildren(getElement("blockers"),
     describeBlockers(status.blockers, new Set(nodes.map((node) => node.name))),
-    status.state === "paused" && isActive(status) && !status.needs_resume &&
-      describeElement("p", { key: "" }, "The pause ends by itself once its cause is gone."));
+    status.state === "paused" && isActive(status) && !status.needs_resume && describeElement("p", { key: "" }, isWaitingForWindow(status)
+      ? `It continues by itself at ${formatTime(status.next_window.start)}.`
+      : "The pause ends by itself once its cause is gone."));
   setChildren(getElement("summary"), describeFacts([
+    isActive(status) && (status.ticket || status.comment) && ["Ticket", status.ticket || "none", status.comment],
     ...(isActive(status) ? listOperationFacts(snapshot) : listIdleFacts(snapshot)),
     ["Next command", describeElement("code", {}, status.next_command)],
   ]));
@@ -84,19 +89,23 @@ function listOperationFacts({ status, hosts, other_nodes: otherNodes, fleet_obse
   const [completedCount, totalCount] = observedAt === null
     ? [status.completed_host_count, status.host_count]
     : countProgress(hosts.length ? hosts : otherNodes);
-  const { time, expected_finish: finish, window_end: windowEnd, soak_end: soakEnd } = status;
-  const wave = status.wave_count > 1 ? `wave ${Math.min(status.wave_index + 1, status.wave_count)} of ${status.wave_count}, ` : "";
-  const isLate = finish > windowEnd;
+  const { time, expected_finish: finish, window_end: windowEnd, soak_end: soakEnd, ramp_end: rampEnd } = status;
+  const wave = status.wave_count > 2 ? `wave ${Math.min(status.wave_index + 1, status.wave_count)} of ${status.wave_count}, ` : "";
+  const { next_window: nextWindow } = status;
+  const isLate = finish > windowEnd && !nextWindow;
   let rollback = status.can_roll_back ? "possible" : "no longer possible";
   if (status.direction === "rollback") rollback = status.state === "paused" ? "paused" : "in progress";
   return [
     [hosts.length || !otherNodes.length ? "Hosts done" : "Nodes done", `${formatNumber(completedCount)} of ${formatNumber(totalCount)}`,
       `${wave}${status.policy.max_hosts_in_maintenance} at a time`],
     ["Started", formatOffset(status.started_at, time), formatTime(status.started_at)],
+    status.deferral_limit && ["Failure budget", `${formatNumber(status.deferrals.length)} of ${formatCount(status.deferral_limit, "host")} used`],
     status.paused_s && ["Time paused", formatDuration(status.paused_s)],
     soakEnd && ["Soak ends", soakEnd > time ? formatOffset(soakEnd, time) : "with enough evidence", formatTime(soakEnd)],
+    rampEnd && ["Ramp ends, at the earliest", formatOffset(rampEnd, time), formatTime(rampEnd)],
     finish && [isLate ? "Expected finish, too late" : "Expected finish", formatOffset(finish, time), formatTime(finish), isLate ? "error" : undefined],
-    [windowEnd > time ? "Window ends" : "Window ended", formatOffset(windowEnd, time), formatTime(windowEnd)],
+    (windowEnd > time || !nextWindow) && [windowEnd > time ? "Window ends" : "Window ended", formatOffset(windowEnd, time), formatTime(windowEnd)],
+    nextWindow && ["Next window", formatOffset(nextWindow.start, time), `${formatTime(nextWindow.start)}, for ${formatDuration(nextWindow.end - nextWindow.start)}`],
     ["Rollback", rollback],
   ];
 }
@@ -115,10 +124,14 @@ function listIdleFacts({ status, hosts, other_nodes: otherNodes, fleet_observed_
 function renderAttention({ status, api_state: apiState }, nodes) {
   const idleRelease = !isActive(status) && status.version?.contracted;
   const isOffRelease = (node) => idleRelease && !node.is_maintained && node.releases.some((release) => release !== idleRelease);
+  const losses = new Map(status.deferrals.filter((item) => item.lost_at).map((item) => [item.host, item.detail]));
+  const retries = new Map(status.retries.map((item) => [item.host, item.detail]));
+  const formatDeferral = ({ name }) => (losses.has(name) ? `${losses.get(name)}; blocks activation until it returns` : "blocks activation");
   const groups = [
     ["Unreachable", isUnreachable, (node) => node.unreachable_components.join(", ")],
     ["Cordoned", isCordoned, (node) => `by ${node.cordons.join(", ")}`],
-    ["Deferred", (node) => node.state === "deferred", () => "blocks activation"],
+    ["Deferred", (node) => node.state === "deferred", formatDeferral],
+    ["Retrying", (node) => retries.has(node.name), (node) => retries.get(node.name)],
     ["Reboot pending", (node) => node.pending_reboot, (node) => `release ${node.pending_reboot}`],
     ["On another release", isOffRelease, (node) => node.releases.join(" and ")],
   ].map(([title, matches, formatNote]) => {
@@ -127,6 +140,11 @@ function renderAttention({ status, api_state: apiState }, nodes) {
       describeElement("h2", {}, `${title}: ${formatCount(matching.length, "node")}`),
       limitItems(matching, (node) => [describeNodeLink(node.name), ` (${formatNote(node)})`]));
   }).filter(Boolean);
+  for (const [reason, waits] of Map.groupBy(status.waits, (wait) => wait.reason)) {
+    groups.push(describeElement("div", { key: reason },
+      describeElement("h2", {}, `Waiting, ${formatName(reason)}: ${formatCount(waits.length, "node")}`),
+      limitItems(waits, (wait) => [describeNodeLink(wait.node), " (", describeWait(wait), ")"])));
+  }
   if (apiState === "down") groups.unshift(describeElement("h2", { key: "api", class: "error" }, "The cloud's API fails its probes"));
   getElement("attention").hidden = !groups.length;
   setChildren(getElement("attention"), groups);
@@ -176,7 +194,10 @@ function renderAnalysis({ status, recorded_analysis: recorded }) {
 
 function renderMigrations({ status, migrations, migration_counts: counts }) {
   const results = Object.entries(counts).map(([result, count]) => `, ${formatNumber(count)} ${result}`);
-  setChildren(getElement("migration-note"), `${status.running_migration_count} running${results.join("")}`);
+  const aheadHosts = status.copy_ahead_hosts.slice(0, 8).flatMap((host, index) => [index ? ", " : "; copying ahead: ", describeNodeLink(host)]);
+  const otherCount = status.copy_ahead_hosts.length - 8;
+  setChildren(getElement("migration-note"), `${status.running_migration_count} running${results.join("")}`,
+    aheadHosts, otherCount > 0 && ` and ${formatNumber(otherCount)} more`);
   setChildren(getElement("migrations"), migrations.map(({ move, copied_mib: copied }) =>
     describeRow({ key: move.migration_id }, describeElement("span", { title: move.guest_id }, move.guest_id.slice(0, 8)),
       [describeNodeLink(move.source), " → ", describeNodeLink(move.destination)], formatMemory(copied))));

@@ -93,9 +93,11 @@ class QemuMethod:
         return guest
 
     async def send_guest(self, source: Source, spec: MigrationSpec) -> None:
+        spec = await source.wait_until_allowed()  # QEMU cannot idle between rounds.
         machine = get_machine(source.guest)
         accelerator = await ram_size.query_accelerator(machine.monitor)
         ram_size.check_migratable(machine.spec, machine.read_ram_kib(), accelerator)
+        await source.create_files()
         stream = await source.connect()
         await stream.run(source.decision.persist_preparation)
         count, has_zero_ranges = 0, False

@@ -40,10 +40,15 @@ def estimate_activity(samples: Sequence[tuple[float, float]], long_term_mib: flo
     # A scan takes time, so a window's length is inexact. The time between two is exact.
     (first_s, first_mib), rate = samples[0], samples[0][1] / samples[0][0]
     later_mibs = [*(mib for _, mib in samples[2:]), 0]
+    previous_slope = 0.0
     for (window_s, window_mib), later_mib in zip(samples[1:], later_mibs, strict=True):
+        slope = (window_mib - first_mib) / (window_s - first_s)
         # Random writes hit a written page again with a probability of its share of the working set.
         if window_mib <= working_set_mib / 5 or window_mib <= later_mib / 3:
-            rate = (window_mib - first_mib) / (window_s - first_s)
+            random_rate = slope / (1 - (first_mib + window_mib) / 2 / working_set_mib)
+            # A shorter window misses fewer writes, but is noisier, so it only confirms that rate.
+            rate = max(slope, min(previous_slope, random_rate))
+        previous_slope = slope
     return Activity(max(rate, written_mib / elapsed_s), working_set_mib)
 
 

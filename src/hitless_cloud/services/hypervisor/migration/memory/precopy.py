@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import time
 from collections.abc import Callable, Iterator, Mapping
 
@@ -25,6 +26,7 @@ from hitless_cloud.services.hypervisor.migration.memory.sender import (
     RoundOptions,
 )
 from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
+from hitless_cloud.services.hypervisor.migration.protocol.link import Link
 from hitless_cloud.services.hypervisor.migration.protocol.messages import MigrationError
 from hitless_cloud.services.hypervisor.migration.protocol.parking import (
     Throttle,
@@ -32,8 +34,13 @@ from hitless_cloud.services.hypervisor.migration.protocol.parking import (
 )
 from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream, gather_or_cancel
 
+MAX_PREDICTED_PAUSE_S = 0.2  # For the last scan, the last round and the TCP queues.
+_LAST_RESORT_RATIO = 0.9  # Of that limit, which is checked again just before the pause.
 _PROGRESS_RATIO = 0.98  # A round above this share of the smallest so far has stalled.
 _MAX_STALLED_ROUND_COUNT = 3
+# A guest whose stalled rounds are this short gets the whole link for them, as in its pause.
+MAX_RESERVED_ROUND_S = 2.0
+_MAX_RESERVATION_S = 3.0  # The host's other copies and switchovers wait meanwhile.
 _MAX_OVERLAPPED_ROUND_S = 0.5  # The end of a longer round is hard to predict.
 _WRITE_DURATION_S = 0.002  # How soon a stream yields the link to a paused guest.
 _MIN_WRITE_BYTES, _MAX_WRITE_BYTES = 64 << 10, 256 << 10
@@ -42,7 +49,8 @@ _MIN_WRITE_BYTES, _MAX_WRITE_BYTES = 64 << 10, 256 << 10
 _SMALL_BATCH_BYTES = 256 << 10
 _MIN_TIMED_ROUND_BYTES = 512 << 10  # A smaller round measures the round trip, not the bandwidth.
 _PROGRESS_INTERVAL_S = 0.25
-_MIN_IDLE_INTERVAL_S = 5.0
+# It doubles with each round, since a guest that rewrites its working set makes them all alike.
+_MIN_IDLE_INTERVAL_S, _MAX_IDLE_INTERVAL_S = 5.0, 60.0
 _MAX_IDLE_DUTY_RATIO = 0.05  # The share of the time in which a held copy scans or sends.
 _log = logging.getLogger(__name__)
 
@@ -55,7 +63,7 @@ class Precopy:
         tracker: WriteTracker,
         stream: Stream,
         processes: Mapping[Stream, CopyProcess],
-        link_event: int,
+        link: Link,
         link_mib_per_s: float,
         report_progress: Callable[[float], None],
     ) -> None:
@@ -67,16 +75,19 @@ class Precopy:
         self._tracker = tracker
         self._stream = stream
         self._processes = processes
+        self._link = link
+        self._needs_whole_link = False  # Its rounds have stalled on a share of the link.
         self._admitted_bytes_per_s = link_mib_per_s * MIB  # 0 for no limit.
         self._report_progress = report_progress
         self._round_count = self._cached_round_count = self._round_size = 0
         self._scan_s = 0.0
+        self._uncopied_pages: PageSet | None = None  # Their scan has reset them.
         self._sent_sizes = dict.fromkeys(processes or [stream], 0)  # Each thread updates its own.
         for page_stream, process in processes.items():
             process.report_progress = functools.partial(self._add_sent_size, page_stream)
             stream.on_end.append(process.kill)  # The last round waits in the thread of `stream`.
         if not processes:
-            pacer = Pacer(link_event, functools.partial(self._add_sent_size, stream))
+            pacer = Pacer(link.available_event, functools.partial(self._add_sent_size, stream))
             self._sender = PageSender(memory, MessageEncoder(stream, pacer), pacer, 0, 1)
 
     @property
@@ -93,18 +104,29 @@ class Precopy:
         with self._keep_reporting_progress():
             if not self._round_count:
                 await self._copy_first_round()
-            await self._copy_later_rounds(max_throttle_ratio)
+            if not self._needs_whole_link:
+                if not (remaining_size := await self._copy_later_rounds(max_throttle_ratio)):
+                    return
+                if remaining_size / self.bytes_per_s > MAX_RESERVED_ROUND_S:
+                    raise self._report_divergence(remaining_size)
+                self._needs_whole_link = True
+            async with self._link.reserve_for_rounds():
+                deadline = time.monotonic() + _MAX_RESERVATION_S
+                if remaining_size := await self._copy_later_rounds(max_throttle_ratio, deadline):
+                    raise self._report_divergence(remaining_size)
 
-    async def idle_until(self, released: asyncio.Event) -> None:
+    async def idle_until(
+        self, released: asyncio.Event, report_idle_copy: Callable[[float], None]
+    ) -> None:
         """Copy the first round, and then only an occasional one, until `released` is set."""
         with self._keep_reporting_progress():
             await self._copy_first_round()
-        round_s = 0.0
-        while True:
-            self._report_progress(self.copied_size / MIB)
-            interval_s = max(_MIN_IDLE_INTERVAL_S, round_s / _MAX_IDLE_DUTY_RATIO)
-            if await wait_for_event(released, interval_s):
+        round_s, interval_s = 0.0, _MIN_IDLE_INTERVAL_S
+        while not released.is_set():
+            report_idle_copy(self.copied_size / MIB)
+            if await wait_for_event(released, max(interval_s, round_s / _MAX_IDLE_DUTY_RATIO)):
                 return
+            interval_s = min(2 * interval_s, _MAX_IDLE_INTERVAL_S)
             start_time = time.monotonic()
             await self._copy_round(await self._scan_for_round())
             round_s = time.monotonic() - start_time
@@ -132,10 +154,14 @@ class Precopy:
         await self._scan_for_round()
         await self._copy_round(self._tracker.list_tracked_pages())
 
-    async def _copy_later_rounds(self, max_throttle_ratio: float) -> None:
+    async def _copy_later_rounds(
+        self, max_throttle_ratio: float, deadline: float = math.inf
+    ) -> int:
+        """Return 0, or the size of a round that is too long for a pause and does not shrink."""
         slow_count = stalled_count = 0
         smallest_size = self._round_size
-        pages = await self._scan_for_round()
+        pages = self._uncopied_pages or await self._scan_for_round()
+        self._uncopied_pages = None
         for remaining_round_count in reversed(range(MAX_ROUND_COUNT)):
             size, remaining_s = pages.data_size, pages.data_size / self.bytes_per_s
             # The round that fills the cache is no faster, but those after it are.
@@ -148,13 +174,21 @@ class Precopy:
             if slow_count > 1 and self.throttle.ratio < max_throttle_ratio:
                 self.throttle.ratio, stalled_count, smallest_size = max_throttle_ratio, 0, size
             is_final = stalled_count == _MAX_STALLED_ROUND_COUNT or not remaining_round_count
+            is_final |= time.monotonic() > deadline
+            if is_final and self._needs_whole_link and self._fits_longest_pause(size):
+                break
             if is_final and remaining_s > MAX_FINAL_COPY_S:
-                self._report_progress(self.copied_size / MIB)
-                raise self._describe_divergence(size)
+                self._uncopied_pages = pages
+                return size
             if remaining_s <= (MAX_FINAL_COPY_S if is_slow or is_final else TARGET_FINAL_COPY_S):
-                await self._copy_round(pages)
-                return
+                break
             pages = await self._copy_round_and_scan(pages, remaining_s)
+        await self._copy_round(pages)
+        return 0
+
+    def _fits_longest_pause(self, size: int) -> bool:
+        """The last resort of a guest that was admitted, and whose path has turned out slower."""
+        return self.predict_pause_s(size) <= _LAST_RESORT_RATIO * MAX_PREDICTED_PAUSE_S
 
     async def _copy_round_and_scan(self, pages: PageSet, expected_s: float) -> PageSet:
         """Copy `pages`, and return those of the next round.
@@ -228,7 +262,7 @@ class Precopy:
         return RoundOptions(
             STRIPE_BYTES if is_bulk else _SMALL_BATCH_BYTES,
             write_size,
-            yields_link=True,
+            yields_link=not self._needs_whole_link,
             cache_size=self.cache_size // stream_count if self._round_count else 0,
         )
 
@@ -248,7 +282,8 @@ class Precopy:
         finally:
             reporter.cancel()
 
-    def _describe_divergence(self, remaining_size: int) -> MigrationError:
+    def _report_divergence(self, remaining_size: int) -> MigrationError:
+        self._report_progress(self.copied_size / MIB)
         pause_ms = self.predict_pause_s(remaining_size) * 1000
         if cause := self._tracker.untracked_cause:
             detail = f"{cause}, and copying all of its RAM would pause it {pause_ms:.0f} ms"

@@ -20,6 +20,7 @@ from hitless_cloud.services.hypervisor.migration.memory.ranges import (
 
 ZERO_PAGE = bytes(PAGE_SIZE)
 _PROGRESS_INTERVAL_S = 0.1
+_WAIT_REPORT_INTERVAL_MS = 1000
 _MARKS = b"\1" * (STRIPE_BYTES // PAGE_SIZE)
 
 
@@ -44,8 +45,8 @@ class Pacer:
 
     def split_content(self, content: memoryview) -> Iterator[memoryview]:
         for start in range(0, len(content), self.options.write_size):
-            if self.options.yields_link:
-                self._link.poll()
+            while self.options.yields_link and not self._link.poll(_WAIT_REPORT_INTERVAL_MS):
+                self.report()  # The hypervisor kills a copy process that is silent.
             yield (part := content[start : start + self.options.write_size])
             self._size += len(part)
             self.report_if_due()

@@ -15,6 +15,8 @@ _PROCESS_MIB_PER_S = 600  # About half of what one process carries of contiguous
 _BUSY_PROCESS_MIB_PER_S = 300  # The same of scattered pages.
 _DELTA_PROCESS_MIB_PER_S = 450  # What it encodes of them as deltas.
 _MIN_RESIDENT_MIB_PER_PROCESS = 64
+# For the link beyond a guest's share. Larger guests then get more of it, and do not end last.
+_RESIDENT_MIB_PER_SPARE_PROCESS = 384
 _MAX_CACHE_TO_MEMORY_RATIO = 0.5
 _MAX_DELTA_RATIO = 0.5
 _MIN_BUSY_LINK_RATIO = 0.25  # A guest that writes less of its link converges in a few rounds.
@@ -40,7 +42,10 @@ def plan_copy(
     admitted_mib_per_s = admitted_mib_per_s or host_mib_per_s or MAX_COPY_MIB_PER_S
     is_busy = activity.dirty_mib_per_s >= _MIN_BUSY_LINK_RATIO * admitted_mib_per_s
     process_mib_per_s = _BUSY_PROCESS_MIB_PER_S if is_busy else _PROCESS_MIB_PER_S
-    count = math.ceil(max(admitted_mib_per_s, host_mib_per_s) / process_mib_per_s)
+    spare_count = math.ceil(host_mib_per_s / process_mib_per_s)
+    if not is_busy:
+        spare_count = min(spare_count, round(resident_mib / _RESIDENT_MIB_PER_SPARE_PROCESS))
+    count = max(math.ceil(admitted_mib_per_s / process_mib_per_s), spare_count)
     cache_mib = _choose_cache_mib(memory_mib, activity, admitted_mib_per_s) if has_frames else 0
     if cache_mib:  # Rounds halve if the processes encode twice as fast as the guest writes.
         count = max(count, math.ceil(2 * activity.dirty_mib_per_s / _DELTA_PROCESS_MIB_PER_S))

@@ -48,6 +48,9 @@ class WriteTracker:
         self._inode = status.st_ino
         self._address: int | None = None
         self.resident_size = 0  # At the last reset.
+        # Untracked slices that a scan has returned. A copy may have their data, even if the guest
+        # has since made them holes again.
+        self._new_slices: set[int] = set()
         self._lock = threading.RLock()
         self._untracked: UntrackedWrites | None = None
 
@@ -79,7 +82,9 @@ class WriteTracker:
         """Return the pages written since the last reset. Raises OSError if that is unknown."""
         with self._lock, self.open_memory() as memory:
             address, resident_size = self._get_address(), get_resident_size(memory)
-            start_time, new_slices = time.monotonic(), self._find_new_slices(memory)
+            start_time = time.monotonic()
+            self._new_slices.update(self._find_new_slices(memory))
+            new_slices = sorted(self._new_slices)
             parts = self._scan_tracked_slices(reset)
             data_size = sum(sum(part[1::2]) - sum(part[0::2]) for part in parts)
             if new_slices:
@@ -89,6 +94,7 @@ class WriteTracker:
                 parts.sort(key=lambda part: part[0])
             if reset:
                 self._track_slices(new_slices)
+                self._new_slices.clear()
                 self.reset_time = (start_time + time.monotonic()) / 2
                 self.resident_size = resident_size
             if self._untracked is not None:

@@ -11,6 +11,7 @@ import errno
 import logging
 import os
 import stat
+from collections.abc import Iterator
 from pathlib import Path
 
 from hitless_cloud.linux.fork_canary import ForkCanary, check_page_flag
@@ -39,7 +40,7 @@ class UntrackedWrites:
             f"{os.major(status.st_dev):02x}:{os.minor(status.st_dev):02x}",
             status.st_ino,
         )
-        self._address = address
+        self._address, self._size = address, status.st_size
         self._children: set[int] = set()
         self._child_fault_count = 0
         self._cause = ""
@@ -71,8 +72,8 @@ class UntrackedWrites:
             lasting_cause = "it starts child processes"
         if status.get("VmPin", "0").split()[0] != "0":
             lasting_cause = "it has pinned pages, as for io_uring"
-        elif any(map(self._has_other_mapping, (self._pid, *self._children))):
-            lasting_cause = "it maps its RAM again, or shares it with a child process"
+        else:
+            lasting_cause = self._find_mapping_cause() or lasting_cause
         if not file_status.st_mode & stat.S_ISUID:
             os.fchmod(self._memory, _UNWRITTEN_MODE)
             self._cause = "it changes its RAM with pwrite or MADV_REMOVE"
@@ -98,17 +99,25 @@ class UntrackedWrites:
         )
         return bool(self._children - earlier_children) or earlier_count != self._child_fault_count
 
-    def _has_other_mapping(self, pid: int) -> bool:
+    def _find_mapping_cause(self) -> str:
+        tracked_size = 0
+        for pid in (self._pid, *self._children):
+            for base_address, size in self._list_shared_mappings(pid):
+                if (pid, base_address) != (self._pid, self._address):
+                    return "it maps its RAM again, or shares it with a child process"
+                tracked_size += size
+        # `munmap` discards the marks of the pages that were written before it.
+        return "it has unmapped a part of its RAM" if tracked_size < self._size else ""
+
+    def _list_shared_mappings(self, pid: int) -> Iterator[tuple[int, int]]:
+        """Yield the address of the RAM's offset 0, and the size, of each mapping in `pid`."""
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for line in Path(f"/proc/{pid}/maps").read_text(errors="replace").splitlines():
                 addresses, permissions, offset, device, inode, *_ = line.split()
-                base_address = int(addresses.split("-")[0], 16) - int(offset, 16)
-                is_tracked = (pid, base_address) == (self._pid, self._address)
                 # A read-only one can be writable between two scans.
-                is_shared = (device, int(inode)) == self._file_id and permissions[3] == "s"
-                if is_shared and not is_tracked:
-                    return True
-        return False
+                if (device, int(inode)) == self._file_id and permissions[3] == "s":
+                    start, end = (int(address, 16) for address in addresses.split("-"))
+                    yield start - int(offset, 16), end - start
 
 
 def _open_remap_counter(pid: int, address: int, size: int) -> SyscallCounter | None:

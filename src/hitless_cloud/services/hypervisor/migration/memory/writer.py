@@ -30,7 +30,7 @@ _MIN_BACKGROUND_BYTES = 256 << 10
 
 
 class MemoryWriter:
-    """Uses a mapping, because `pwrite` and `fallocate` hold the file's lock while they allocate.
+    """Uses a mapping for the bulk: `pwrite` and `fallocate` allocate under the file's lock.
 
     A failed allocation raises OSError, where a plain store to the mapping would raise SIGBUS.
     """
@@ -120,9 +120,10 @@ class MemoryWriter:
     def _fill_new_range(self, offset: int, size: int, buffer: mmap.mmap) -> mmap.mmap:
         address = self._address + offset
         if (offset | size) % HUGE_PAGE_SIZE == 0:
-            for page_address in range(address, address + size, HUGE_PAGE_SIZE):
-                # The kernel collapses no range that is only a hole.
-                libc.madvise(page_address, PAGE_SIZE, libc.MADV_POPULATE_WRITE)
+            # The kernel collapses no range that is only a hole. A page that was mapped for that
+            # would cost two TLB flushes on each CPU of this process.
+            for page_offset in range(offset, offset + size, HUGE_PAGE_SIZE):
+                libc.reserve_space(self._memory, page_offset, PAGE_SIZE)
             with contextlib.suppress(OSError):  # No huge page is free, or the host denies them.
                 libc.madvise(address, size, _MADV_COLLAPSE)
         libc.madvise(address, size, libc.MADV_POPULATE_WRITE)

@@ -34,7 +34,7 @@ QUIESCE_TIMEOUT_S = 1.0  # A handoff aborts the copies that take longer.
 _CANCELLATION_STALL_S = 15.0  # Only a disk sync delays a cancellation for this long.
 _DELETION_TIMEOUT_S = 5.0
 _CLEANUP_DELAY_S = 5.0  # Covers a restart of the source's hypervisor.
-_LINGER_S = 0.02  # For packets that a network node sent just before its route changed.
+_LINGER_S = 0.02  # For packets that have reached this host, but not yet the guest's queue.
 _INACTIVE_STATES = ("departed", "incoming")  # The guest runs on the other host.
 _log = logging.getLogger(__name__)
 
@@ -56,7 +56,10 @@ class MigrationEngine:
         self._monitor_task: asyncio.Task[None] | None = None
 
     async def advance(self, spec: GuestSpec, *, is_ahead: bool = False) -> None:
-        """Act on `spec.migration.phase`. Phases may be repeated or skipped."""
+        """Act on `spec.migration.phase`. Phases may be repeated or skipped.
+
+        A copy that starts with `is_ahead` does not switch over before a call without it.
+        """
         if (migration := spec.migration) is None:
             raise ValueError(f"guest {spec.guest_id} has no migration")
         if not migration.source:  # From the compute agent's `build_copy_refusal`.
@@ -68,16 +71,9 @@ class MigrationEngine:
         is_source = migration.source == self._table.context.config.node.name
         await self._finish_earlier_migration(spec.guest_id, migration, is_source)
         if is_source:
-            await self._advance_source(spec.guest_id, migration)
-            if not is_ahead and (source := self._sources.get(spec.guest_id)) is not None:
-                source.switchover_allowed.set()
+            await self._advance_source(spec.guest_id, migration, is_ahead)
         else:
             await self._advance_destination(spec, migration)
-
-    async def copy_ahead(self, spec: GuestSpec) -> None:
-        """Start a copy that idles until `advance` is called, if it takes copy processes."""
-        if self._uses_copy_processes(spec):
-            await self.advance(spec, is_ahead=True)
 
     def get_reports(self) -> Iterable[GuestReport]:
         """Return the outcomes of migrations whose guest this host has lost, as in a reboot."""
@@ -126,6 +122,9 @@ class MigrationEngine:
         Raises TimeoutError if an abort is overdue: it may need `advance`, which `resume` admits.
         """
         self._check_stalls()
+        for guest_id, source in self._sources.items():
+            if source.is_idle:  # It would not end within the timeout.
+                self._request_cancellation(guest_id)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(QUIESCE_TIMEOUT_S):
                 while self._copies or any(r.stage == "receiving" for r in self._get_records()):
@@ -182,7 +181,9 @@ class MigrationEngine:
             directory = self._table.context.service.state_directory
             _log.warning("a deletion in %s takes over %g s", directory, _DELETION_TIMEOUT_S)
 
-    async def _advance_source(self, guest_id: str, migration: MigrationSpec) -> None:
+    async def _advance_source(
+        self, guest_id: str, migration: MigrationSpec, is_ahead: bool
+    ) -> None:
         guest = self._table.guests.get(guest_id)
         decision = Decision(self._table, migration.migration_id)
         if migration.phase in ("completed", "aborted"):
@@ -194,6 +195,8 @@ class MigrationEngine:
         elif guest_id in self._sources:
             if migration.phase == "aborting":
                 self._request_cancellation(guest_id)  # The copy's end may need the next phase.
+            elif migration.phase == "copying" and not is_ahead:
+                self._sources[guest_id].allow_switchover(migration)
         elif migration.phase in ("copying", "aborting"):
             await self.end_arrival(guest_id)
             peer, address = migration.destination, migration.destination_address
@@ -205,6 +208,8 @@ class MigrationEngine:
             elif guest.state != "running":
                 source.abort("failed", f"the guest is in state {guest.state}")
             else:
+                if not is_ahead:
+                    source.allow_switchover(migration)
                 self._copies[guest_id] = self._tasks.spawn_isolated(
                     self._copy(guest, source, migration)
                 )

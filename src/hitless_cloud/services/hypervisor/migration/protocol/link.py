@@ -7,7 +7,7 @@ import os
 import socket
 import ssl
 import weakref
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Collection, Iterator
 
 from hitless.rpc.tls import create_context
 from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess, ForkServer
@@ -55,7 +55,6 @@ class Link:
         """
         processes: dict[Stream, CopyProcess] = {}
         peer = (spec.destination_address, spec.destination)
-        host_bytes_per_s = self._context.config.node.migration_mib_per_s * MIB
 
         def connect(stream: Stream, index: int) -> None:
             process = processes[stream]
@@ -67,7 +66,6 @@ class Link:
             else:
                 hello = Hello(guest_id, spec.migration_id, "pages")
                 process.call(PageEndpoint.connect, self._context.config.tls, *peer, version, hello)
-            stream.limit_rate(host_bytes_per_s, spec.link_mib_per_s * MIB / count)
             link_event = self.available_event
             if memory is None:
                 assert isinstance(hello, FramesHello)
@@ -84,7 +82,14 @@ class Link:
                 stream.run(functools.partial(connect, stream, index))
                 for index, stream in enumerate(processes)
             )
+            self.limit_rate(processes, spec.link_mib_per_s)
             yield processes
+
+    def limit_rate(self, streams: Collection[Stream], admitted_mib_per_s: float) -> None:
+        """Divide a migration's share of the link among its connected `streams`."""
+        host_bytes_per_s = self._context.config.node.migration_mib_per_s * MIB
+        for stream in streams:
+            stream.limit_rate(host_bytes_per_s, admitted_mib_per_s * MIB / len(streams))
 
     def _create_stream(self) -> Stream:
         stream = Stream(socket.socket(), self._context.message_codec)
@@ -98,6 +103,13 @@ class Link:
             self._tls_context = context
         stream.connect(address, node, self._tls_context)
         stream.call(hello)
+
+    @contextlib.asynccontextmanager
+    async def reserve_for_rounds(self) -> AsyncIterator[None]:
+        """Give the whole link to a running guest, after the switchovers that wait for it."""
+        async with self.switchover_lock:
+            with self.reserve_bandwidth():
+                yield
 
     @contextlib.contextmanager
     def reserve_bandwidth(self) -> Iterator[None]:

@@ -20,12 +20,13 @@ from hitless_cloud.linux.sparse_files import get_resident_size
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration.memory.activity import Activity
+from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess
 from hitless_cloud.services.hypervisor.migration.memory.monitor import (
     SAMPLE_INTERVAL_S,
     ActivityMonitor,
 )
 from hitless_cloud.services.hypervisor.migration.memory.pages import receive_rounds
-from hitless_cloud.services.hypervisor.migration.memory.precopy import Precopy
+from hitless_cloud.services.hypervisor.migration.memory.precopy import MAX_RESERVED_ROUND_S, Precopy
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
 from hitless_cloud.services.hypervisor.migration.memory.sizing import (
     CopyPlan,
@@ -44,6 +45,8 @@ from hitless_cloud.services.hypervisor.migration.protocol.source import Source
 from hitless_cloud.services.hypervisor.migration.protocol.stream import (
     Stream,
     finish_despite_cancellation,
+    gather_or_cancel,
+    run_in_thread,
 )
 from hitless_cloud.services.hypervisor.migration.protocol.switchover import (
     Switchover,
@@ -79,33 +82,46 @@ class ProcessMethod:
         return guest
 
     async def send_guest(self, source: Source, spec: MigrationSpec) -> None:
-        guest = source.guest
-        max_ratio = min(spec.max_throttle_ratio, MAX_THROTTLE_RATIO)
+        guest, is_ahead = source.guest, not source.switchover_allowed.is_set()
+        # A copy ahead learns only at its release whether the guest may be throttled.
+        max_ratio = min(1 if is_ahead else spec.max_throttle_ratio, MAX_THROTTLE_RATIO)
         throttle_ratio = await self._choose_throttle(guest, spec.link_mib_per_s, max_ratio)
         tracker = self._monitor.get_meter(guest).tracker
         async with contextlib.AsyncExitStack() as stack:
             memory = stack.enter_context(tracker.open_memory())
             tracker.reserved = True
             stack.callback(tracker.release)
-            stream = await source.connect()
-            await stream.run(functools.partial(_start_tracking, tracker))
+
+            async def open_streams() -> tuple[Stream, CopyPlan, dict[Stream, CopyProcess]]:
+                stream = await source.connect()
+                plan = self._plan_copy(guest, spec.link_mib_per_s, stream.version)
+                arguments = (guest.spec.guest_id, spec, stream.version, memory, plan.process_count)
+                page_streams = source.link.open_page_streams(*arguments)
+                return stream, plan, await stack.enter_async_context(page_streams)
+
+            # These wait for the network, the disk and RCU.
+            opening = asyncio.create_task(open_streams())
+            tracking = run_in_thread(functools.partial(_start_tracking, tracker))
+            await gather_or_cancel([opening, source.create_files(), tracking])
+            stream, plan, page_streams = opening.result()
             socket_count = await _count_sockets(stream, guest)
-            plan = self._plan_copy(guest, spec.link_mib_per_s, stream.version)
-            page_streams = source.link.open_page_streams(
-                guest.spec.guest_id, spec, stream.version, memory, plan.process_count
-            )
             precopy = Precopy(
                 guest,
                 memory,
                 tracker,
                 stream,
-                await stack.enter_async_context(page_streams),
-                source.link.available_event,
+                page_streams,
+                source.link,
                 spec.link_mib_per_s,
                 source.report_progress,
             )
-            if not source.switchover_allowed.is_set():
-                await precopy.idle_until(source.switchover_allowed)
+            if is_ahead:
+                await precopy.idle_until(source.switchover_allowed, source.report_idle_copy)
+                spec = await source.wait_until_allowed()
+                max_ratio = min(spec.max_throttle_ratio, MAX_THROTTLE_RATIO)
+                throttle_ratio = min(throttle_ratio, max_ratio)
+                for streams in ([stream], page_streams):
+                    source.link.limit_rate(streams, spec.link_mib_per_s)
                 socket_count = await _count_sockets(stream, guest)
             workers = stack.enter_context(contextlib.closing(self._create_workers(guest)))
             if stream.version >= FRAMES_VERSION and socket_count >= MIN_SOCKET_COUNT:
@@ -149,6 +165,9 @@ class ProcessMethod:
             receive_state = functools.partial(_receive_state, stream, guest, workers)
             while (announcement := await stream.run(receive_state)) is not None:
                 workers.start(announcement.count)
+                await stream.run(
+                    functools.partial(workers.create_spare_sockets, announcement.count)
+                )
                 await stream.run(workers.wait_until_ready)
             async with asyncio.timeout(_INCOMING_TIMEOUT_S):
                 await parking.park_guest(guest)  # It has installed the sockets.
@@ -186,7 +205,10 @@ class ProcessMethod:
         def will_converge(ratio: float) -> bool:
             demand, resident_mib = estimate_demand(), get_resident_size(guest.memory) / MIB
             sizes = (resident_mib, demand.dirty_mib_per_s * (1 - ratio), demand.working_set_mib)
-            return not link_mib_per_s or predict_precopy(*sizes, link_mib_per_s).converges
+            rate = link_mib_per_s
+            if demand.working_set_mib <= rate * MAX_RESERVED_ROUND_S:
+                rate = max(rate, self._table.context.config.node.migration_mib_per_s)
+            return not rate or predict_precopy(*sizes, rate).converges
 
         if not will_converge(0) or await self._may_have_become_busy(guest, link_mib_per_s):
             await self._monitor.update_guests([guest])

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable
+from typing import Literal
 
 from hitless.rpc.channel import close_descriptors
 from hitless.rpc.tasks import wait_for_event
@@ -21,7 +22,11 @@ from hitless_cloud.services.hypervisor.migration.protocol.messages import (
 )
 from hitless_cloud.services.hypervisor.migration.protocol.method import MigrationMethod
 from hitless_cloud.services.hypervisor.migration.protocol.record import Decision, Record, save_stage
-from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream
+from hitless_cloud.services.hypervisor.migration.protocol.stream import (
+    Stream,
+    gather_or_cancel,
+    run_in_thread,
+)
 from hitless_cloud.services.hypervisor.migration.sockets.rebuild_log import RebuildLog
 from hitless_cloud.services.hypervisor.nbd import read_export_size
 from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
@@ -60,6 +65,7 @@ class Source:
         )
         self.resume_allowed = asyncio.Event()  # Once no reboot can start the destination's copy.
         self.switchover_allowed = asyncio.Event()  # Set unless the copy is ahead of its drain.
+        self._allowed_spec: MigrationSpec | None = None
         self.decision = Decision(table, record.migration_id)
         self.copied_mib = 0.0
         self.stall_cause = ""  # Why an abort is overdue.
@@ -70,6 +76,12 @@ class Source:
         self._streams: list[Stream] = []
         self._share_mib_per_s = 0.0
         self._longest_stall_s = 0.0
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether it is a copy ahead that waits for its release."""
+        report = self.guest.migration_report
+        return self._allowed_spec is None and report is not None and report.status == "listening"
 
     async def migrate(self, spec: MigrationSpec) -> None:
         """End with the guest departed or the abort reported, even if cancelled."""
@@ -88,6 +100,20 @@ class Source:
         finally:
             for stream in self._streams:
                 stream.close()
+
+    def allow_switchover(self, spec: MigrationSpec) -> None:
+        self._allowed_spec = spec
+        self.switchover_allowed.set()
+
+    async def wait_until_allowed(self) -> MigrationSpec:
+        """Return the spec that allows the switchover, whose limits replace those of the start."""
+        if self._allowed_spec is None:
+            self.report_idle_copy(self.copied_mib)
+            await self.switchover_allowed.wait()
+        assert self._allowed_spec is not None
+        self._share_mib_per_s = self._allowed_spec.link_mib_per_s
+        self.report_progress(self.copied_mib)
+        return self._allowed_spec
 
     def abort(self, reason: AbortReason, detail: str) -> None:
         """Report that this migration will never switch, unless it already has."""
@@ -165,6 +191,12 @@ class Source:
         await self.revoke_checkpoint(MigrationError("failed", RESTART_DETAIL))
         await self._method.recover_source(self)
 
+    async def create_files(self) -> None:
+        """Call before the copy, so that a full disk aborts it early. May overlap `connect`."""
+        await gather_or_cancel(
+            run_in_thread(file.create) for file in (self.decision, self.spool, self.rebuild_log)
+        )
+
     async def connect(self) -> Stream:
         """Return the copy stream. `migrate` closes it."""
         hello = Hello(self.guest.spec.guest_id, self._record.migration_id, "copy")
@@ -178,12 +210,8 @@ class Source:
                     raise
                 await asyncio.sleep(_CONNECT_INTERVAL_S)
         self._streams.append(stream)
-        await stream.run(self.decision.create)
-        await stream.run(self.spool.create)
-        await stream.run(self.rebuild_log.create)
         await stream.run(lambda: self.forwarder.save_fallback_address(stream.fallback_address))
-        host_mib_per_s = self._table.context.config.node.migration_mib_per_s
-        stream.limit_rate(host_mib_per_s * 2**20, self._share_mib_per_s * 2**20)
+        self.link.limit_rate([stream], self._share_mib_per_s)
         return stream
 
     async def decide(self, stream: Stream, packets: list[bytes], pause_start_time: float) -> None:
@@ -258,8 +286,12 @@ class Source:
         self.decision.delete()
 
     def report_progress(self, copied_mib: float) -> None:
+        self._report_copy("copying", copied_mib)
+
+    def report_idle_copy(self, copied_mib: float) -> None:
+        self._report_copy("listening", copied_mib)
+
+    def _report_copy(self, status: Literal["copying", "listening"], copied_mib: float) -> None:
         self.copied_mib = copied_mib
-        self.guest.migration_report = MigrationReport(
-            self._record.migration_id, "copying", copied_mib
-        )
+        self.guest.migration_report = MigrationReport(self._record.migration_id, status, copied_mib)
         self._table.context.report_change()

@@ -16,6 +16,7 @@ from typing import TypeVar
 from hitless.rpc.peer import HANDSHAKE_TIMEOUT_S, split_address
 from hitless.rpc.tls import Identity, get_identity
 from hitless_cloud.compat.codec import Codec
+from hitless_cloud.services.hypervisor.migration.protocol.detached import run_detached
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
     FRAMES_VERSION,
     MESSAGE_KINDS,
@@ -55,6 +56,11 @@ async def finish_despite_cancellation(
                 await asyncio.wait([future])
         future.exception()
         raise
+
+
+async def run_in_thread(function: Callable[[], T]) -> T:
+    """Like `Stream.run`, for work that needs no stream: a cancellation waits for `function`."""
+    return await finish_despite_cancellation(run_detached(function))
 
 
 async def gather_or_cancel(work: Iterable[Awaitable[T]]) -> list[T]:

@@ -10,7 +10,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from hitless_cloud.linux import tcp_diag
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
-from hitless_cloud.services.hypervisor.migration.memory.precopy import Precopy
+from hitless_cloud.services.hypervisor.migration.memory.precopy import (
+    MAX_PREDICTED_PAUSE_S,
+    Precopy,
+)
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
 from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
 from hitless_cloud.services.hypervisor.migration.protocol.detached import run_detached
@@ -36,7 +39,6 @@ from hitless_cloud.services.hypervisor.packet_spool import PacketSpool
 
 # Of the 500 ms that a guest may be paused, the rest is for the decision and its delivery.
 PAUSE_TIMEOUT_S = 0.35
-_MAX_PREDICTED_PAUSE_S = 0.2
 _SETTLE_TIMEOUT_S = 4.0  # Covers a retransmission, and the two ignored SYN-ACKs of a flood.
 _SETTLE_INTERVAL_S = 0.01
 _HANDSHAKE_TIMEOUT_S = 1.0  # Then a connection with timestamps moves without them.
@@ -272,10 +274,10 @@ class Switchover:
 
     def _check_size(self, written_size: int) -> None:
         size = written_size + self._queued_size
-        if self._precopy.predict_pause_s(size) > _MAX_PREDICTED_PAUSE_S:
+        if self._precopy.predict_pause_s(size) > MAX_PREDICTED_PAUSE_S:
             raise NotTransferableError(
                 f"{written_size / MIB:.1f} MiB of RAM and {self._queued_size / MIB:.1f} MiB of TCP "
-                f"queues take over {_MAX_PREDICTED_PAUSE_S} s to copy"
+                f"queues take over {MAX_PREDICTED_PAUSE_S} s to copy"
             )
 
     def _send_checkpoint(self, deadline: float, before_checkpoint: Callable[[], None]) -> None:

@@ -5,12 +5,16 @@ restore depends on no other socket and on no injected packet. The hypervisor mov
 (journal/design/parallel-sockets.md).
 """
 
+import array
+import collections
 import contextlib
+import fcntl
+import itertools
 import math
 import os
 import socket
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -34,10 +38,13 @@ from hitless_cloud.services.hypervisor.migration.sockets import checkpoint as so
 from hitless_cloud.services.hypervisor.migration.sockets import socket_options, socket_restore
 
 MIN_SOCKET_COUNT = 512  # Fewer take under 100 ms in one thread.
-_MAX_WORKER_COUNT = 16
-_MIN_SOCKETS_PER_WORKER, _MAX_SOCKETS_PER_WORKER = 128, 1000
+_MAX_WORKER_COUNT = 24
+_MAX_CPU_RATIO = 0.75
+_MIN_SOCKETS_PER_WORKER, _MAX_SOCKETS_PER_CPU = 128, 500
+_BATCH_LENGTH = 32  # Descriptors that a worker takes at a time, for about 3 ms.
 _MAX_SOCKET_COUNT = 12_000  # Above it, the serial steps fill the pause.
 _SILENCE_TIMEOUT_S = 1.0  # In a pause. Then a worker is killed.
+_spare_sockets: list[socket.socket] = []  # In a worker of a destination, created before the pause.
 
 
 class Batch(NamedTuple):
@@ -47,12 +54,12 @@ class Batch(NamedTuple):
 
 def get_max_socket_count() -> int:
     """Return how many sockets can move in one pause with this host's CPUs."""
-    count = min(_get_max_worker_count() * _MAX_SOCKETS_PER_WORKER, _MAX_SOCKET_COUNT)
+    count = min(len(os.sched_getaffinity(0)) * _MAX_SOCKETS_PER_CPU, _MAX_SOCKET_COUNT)
     return max(count, sockets.MAX_SOCKET_COUNT)
 
 
 def _get_max_worker_count() -> int:
-    return max(1, min(_MAX_WORKER_COUNT, len(os.sched_getaffinity(0)) // 2))
+    return max(1, min(_MAX_WORKER_COUNT, int(len(os.sched_getaffinity(0)) * _MAX_CPU_RATIO)))
 
 
 class SocketWorkers:
@@ -84,9 +91,16 @@ class SocketWorkers:
 
     def wait_until_ready(self) -> None:
         reserve_descriptors(len(os.listdir("/proc/self/fd")) + _MAX_SOCKET_COUNT)
-        self._call_all(_list_inodes, [(self._guest.pid, [])] * len(self._processes))
+        self._call_all(_list_inodes, itertools.repeat((self._guest.pid, [])))
         for process in self._processes:
             process.timeout_s = _SILENCE_TIMEOUT_S
+
+    def create_spare_sockets(self, socket_count: int) -> None:
+        """Create sockets for `restore_connections` while the guest still runs on its source."""
+        if self._processes:
+            count = min(socket_count, _MAX_SOCKET_COUNT) // len(self._processes) + _BATCH_LENGTH
+            arguments = (self._guest.network_namespace, self._guest.spec.address, count)
+            self._call_all(_create_spare_sockets, itertools.repeat(arguments))
 
     def read_socket_inodes(self) -> dict[int, int]:
         """Like `checkpoint.read_socket_inodes`."""
@@ -101,27 +115,32 @@ class SocketWorkers:
         """Return the plain connections among the `inodes` of a parked guest."""
         if not self._processes:
             return []
-        counts: dict[int, int] = {}
-        for inode in inodes.values():
-            counts[inode] = counts.get(inode, 0) + 1
-        unshared = [descriptor for descriptor, inode in inodes.items() if counts[inode] == 1]
-        guest = self._guest
-        arguments = [(guest.pidfd, guest.spec.address, x, deadline) for x in self._split(unshared)]
+        guest, counts = self._guest, collections.Counter(inodes.values())
+        unshared = array.array("i", (key for key, inode in inodes.items() if counts[inode] == 1))
+        # The workers take their batches from this pipe, so a slow CPU delays only one batch.
+        queue, output = os.pipe()
         try:
-            return self._call_all(_read_connections, arguments)
+            with open(output, "wb") as file:
+                fcntl.fcntl(file, fcntl.F_SETPIPE_SZ, unshared.itemsize * len(unshared))
+                file.write(unshared)
+            arguments = (guest.pidfd, guest.spec.address, queue, deadline)
+            results = self._call_all(_read_connections, itertools.repeat(arguments))
         except OSError:
             sockets.cancel_reading(guest)  # A worker may have died.
             raise
+        finally:
+            os.close(queue)
+        return [batch for batches in results for batch in batches]
 
     @contextlib.contextmanager
     def restore_connections(self, batches: Sequence[bytes]) -> Iterator[dict[int, int]]:
         """Yield the new sockets of an incoming guest, by the descriptors that they had."""
-        if batches and not self._processes:
+        if not self._processes:
             raise ValueError("a checkpoint has connection_batches, but none were announced")
         guest, numbers = self._guest, dict[int, int]()
         with contextlib.ExitStack() as stack:
             stack.callback(lambda: close_descriptors(list(numbers.values())))
-            shares = self._split(batches) if batches else []
+            shares = self._split(batches)
             pairs = [socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in shares]
             for end in (end for pair in pairs for end in pair):
                 stack.enter_context(end).setblocking(False)
@@ -141,15 +160,16 @@ class SocketWorkers:
 
     def _split(self, items: Sequence[Any]) -> list[Sequence[Any]]:
         """Return one contiguous share of `items` for each worker."""
-        size = math.ceil(len(items) / len(self._processes))
-        return [items[index * size : (index + 1) * size] for index in range(len(self._processes))]
+        count = len(self._processes)
+        bounds = [index * len(items) // count for index in range(count + 1)]
+        return [items[start:end] for start, end in itertools.pairwise(bounds)]
 
-    def _call_all(self, function: Callable[..., Any], arguments: Sequence[Any]) -> list[Any]:
-        """Raise only after every call has ended."""
-        processes, results, errors = self._processes[: len(arguments)], [], []
-        for process, own_arguments in zip(processes, arguments, strict=True):
+    def _call_all(self, function: Callable[..., Any], arguments: Iterable[Any]) -> list[Any]:
+        """Call `function` in each worker. Raise only after every call has ended."""
+        results, errors = [], []
+        for process, own_arguments in zip(self._processes, arguments, strict=False):
             process.start_call(function, *own_arguments)
-        for process in processes:
+        for process in self._processes:
             try:
                 results.append(process.finish_call())
             except (OSError, ValueError) as error:
@@ -179,48 +199,61 @@ def _is_plain(state: SocketState, guest_address: str) -> bool:
 
 
 def _read_connections(
-    endpoint: PageEndpoint, pidfd: int, address: str, descriptors: Sequence[int], deadline: float
-) -> Batch:
-    """Omit each socket that is not plain or cannot move, and stop at `deadline`."""
-    pidfd, states, plain_descriptors = endpoint.copy_descriptor(pidfd), [], []
+    endpoint: PageEndpoint, pidfd: int, address: str, queue: int, deadline: float
+) -> list[Batch]:
+    """Take batches from the pipe `queue` until its end, or until `deadline`."""
+    pidfd, queue, batches = endpoint.copy_descriptor(pidfd), endpoint.copy_descriptor(queue), []
     try:
-        for descriptor in descriptors:
-            if time.monotonic() > deadline:
-                break
-            with (
-                socket.socket(fileno=libc.pidfd_getfd(pidfd, descriptor)) as connection,
-                contextlib.suppress(MigrationError, sockets.NotTransferableError),
-            ):
-                if sockets.get_protocol(descriptor, connection) == "tcp":
-                    state = sockets.read_socket(descriptor, "tcp", connection)
-                    if _is_plain(state, address):
-                        states.append(state)
-                        plain_descriptors.append(descriptor)
+        while time.monotonic() <= deadline and (content := os.read(queue, 4 * _BATCH_LENGTH)):
+            batches.append(_read_batch(pidfd, address, array.array("i", content)))
     finally:
-        os.close(pidfd)
-    return Batch(plain_descriptors, msgspec.msgpack.encode(states))
+        close_descriptors([pidfd, queue])
+    return batches
+
+
+def _read_batch(pidfd: int, address: str, descriptors: Sequence[int]) -> Batch:
+    """Omit each socket that is not plain or cannot move."""
+    states = []
+    for descriptor in descriptors:
+        with (
+            socket.socket(fileno=libc.pidfd_getfd(pidfd, descriptor)) as connection,
+            contextlib.suppress(MigrationError, sockets.NotTransferableError),
+        ):
+            if sockets.get_protocol(descriptor, connection) == "tcp":
+                state = sockets.read_socket(descriptor, "tcp", connection)
+                if _is_plain(state, address):
+                    states.append(state)
+    return Batch([state.descriptor or 0 for state in states], msgspec.msgpack.encode(states))
+
+
+def _create_spare_sockets(endpoint: PageEndpoint, namespace: int, address: str, count: int) -> None:
+    """Fill `_spare_sockets` up to `count`."""
+    user_id = get_user_id(address)
+    with open(endpoint.copy_descriptor(namespace)) as file, enter_network_namespace(file.fileno()):
+        while len(_spare_sockets) < count:
+            _spare_sockets.append(socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK))
+            os.fchown(_spare_sockets[-1].fileno(), user_id, -1)
 
 
 def _restore_connections(
     endpoint: PageEndpoint, namespace: int, address: str, batches: Sequence[bytes], output: int
 ) -> tuple[list[int], list[bytes]]:
     """Send the sockets to `output`. Return their descriptors in the guest, and packets for them."""
-    states = [x for item in batches for x in msgspec.msgpack.decode(item, type=list[SocketState])]
-    if not all(state.descriptor is not None and _is_plain(state, address) for state in states):
-        raise ValueError("connection_batches has a socket that is no plain connection")
-    with open(endpoint.copy_descriptor(namespace)) as file, enter_network_namespace(file.fileno()):
-        connections = [
-            socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK) for _ in states
-        ]
-    numbers, user_id = [connection.fileno() for connection in connections], get_user_id(address)
-    for number in numbers:
-        os.fchown(number, user_id, -1)
+    targets: list[int] = []
     segments: list[bytes] = []  # Each only provokes a delayed ACK.
-    pairs = list(zip(states, connections, strict=True))
-    socket_restore.restore_sockets(pairs, address, segments.append)
+    numbers: list[int] = []
+    for batch in batches:  # Each reuses the memory of the one before, which saves page faults.
+        states = msgspec.msgpack.decode(batch, type=list[SocketState])
+        if not all(state.descriptor is not None and _is_plain(state, address) for state in states):
+            raise ValueError("connection_batches has a socket that is no plain connection")
+        if len(_spare_sockets) < len(states):
+            _create_spare_sockets(endpoint, namespace, address, len(states))
+        pairs = [(state, _spare_sockets.pop()) for state in states]
+        socket_restore.restore_sockets(pairs, address, segments.append)
+        numbers += (connection.detach() for _, connection in pairs)
+        targets += (state.descriptor or 0 for state in states)
     with socket.socket(fileno=endpoint.copy_descriptor(output)) as sender:
         for start in range(0, len(numbers), MAX_INSTALL_COUNT):
             socket.send_fds(sender, [b"\0"], numbers[start : start + MAX_INSTALL_COUNT])
-    for connection in connections:
-        connection.close()
-    return [state.descriptor or 0 for state in states], segments
+    close_descriptors(numbers)
+    return targets, segments

@@ -4,7 +4,8 @@ umask 022
 prefix=/opt/hitless/$VERSION wheels=$(mktemp -d)
 trap 'rm -r "$wheels"' EXIT
 python3 -m zipfile -e "$ARCHIVE" "$wheels"
-python3 -m venv "$prefix"
+# The versioned name keeps working when an upgrade of the system changes the default Python.
+"$(realpath "$(command -v python3)")" -m venv "$prefix"
 # An interrupted run can have left a package incomplete.
 "$prefix/bin/pip" --isolated install --quiet --no-index --force-reinstall \
     --find-links "$wheels" "hitless==$VERSION"

@@ -110,7 +110,13 @@ def parse_toml(content: bytes) -> dict[str, Any]:
 
 
 def is_equivalent(path: Path, old: bytes, new: bytes) -> bool:
-    return path.suffix == ".toml" and parse_toml(old) == parse_toml(new)
+    """Whether the change needs no action. A server follows the `users` of its file by itself."""
+    if path.suffix != ".toml":
+        return False
+    documents = parse_toml(old), parse_toml(new)
+    for document in documents if path.name == "server.toml" else ():
+        document.get("server", {}).pop("users", None)
+    return documents[0] == documents[1]
 
 
 def find_conflicts(path: Path, old: bytes, new: bytes) -> Iterator[str]:

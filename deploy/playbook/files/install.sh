@@ -1,0 +1,1 @@
+../../../src/hitless_cloud/deployment/playbook/roles/hitless/files/install.sh

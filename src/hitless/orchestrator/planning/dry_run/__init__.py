@@ -1,0 +1,1 @@
+"""Runs the drain planner on a copy of the fleet, with a virtual clock and no effect."""

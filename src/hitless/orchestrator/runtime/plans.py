@@ -1,0 +1,226 @@
+"""Finds the transition that a command asks for, runs its preflight and builds its plan."""
+
+import dataclasses
+from collections.abc import Iterable
+
+import msgspec
+
+from hitless.orchestrator.control.failure_budget import covers_preflight
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
+from hitless.orchestrator.model.formats import downgrade_record
+from hitless.orchestrator.model.plan import Plan
+from hitless.orchestrator.model.policy import Policy
+from hitless.orchestrator.model.reboot_state import carry_platforms, carry_reboots
+from hitless.orchestrator.model.signals import MIXED_FLEET_GATES
+from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.model.transition import Transition
+from hitless.orchestrator.model.window_changes import (
+    check_policy,
+    inherit_protections,
+)
+from hitless.orchestrator.planning.manifest_checks import find_component_blockers
+from hitless.orchestrator.planning.planner import build_plan
+from hitless.orchestrator.planning.replacement import find_replacement_problems, has_same_platform
+from hitless.orchestrator.planning.survey import find_remaining_nodes, find_survey_blockers
+from hitless.orchestrator.runtime.environment import Environment
+from hitless.orchestrator.runtime.gates import describe_unreachable
+from hitless.orchestrator.runtime.preflight import find_unmet_preconditions
+from hitless.orchestrator.runtime.selection import check_selection
+from hitless.orchestrator.runtime.survey import (
+    add_hardware_classes,
+    list_hosts,
+    survey_nodes,
+)
+from hitless.protocol.bundle import Bundle
+from hitless.protocol.installation import is_hitless_release
+from hitless.rpc.tasks import run_concurrently
+
+
+class IrreversibleError(RefusedError):
+    pass
+
+
+class PlanBuilder:
+    """Changes nothing. Raises RefusedError for a command that the fleet's state does not allow."""
+
+    def __init__(self, environment: Environment) -> None:
+        self.environment = environment
+        self.state = environment.recorder.state
+
+    async def check_blackout_subjects(self, blackouts: object) -> None:
+        """A misspelled name would protect nothing. The guest of a known one may be deleted."""
+        operation = self.state.get_unfinished_operation()
+        known = operation.policy.blackouts or {} if operation else {}
+        if isinstance(blackouts, dict) and (names := blackouts.keys() - known.keys()):
+            hosts = await list_hosts(self.environment)
+            names -= {guest.guest_id for host in hosts.values() for guest in host.guests}
+            names -= {node.name for node in await self.environment.driver.list_nodes()}
+            if names:
+                raise RefusedError(f"blackouts name {sorted(names)}, which are no nodes or guests")
+
+    async def check_new_policy(self, release: str, policy: Policy) -> None:
+        """Raises RefusedError if an operation cannot start with `policy`."""
+        check_policy(policy, self.environment.clock.get_time())
+        if version := self.state.max_format_version:
+            downgrade_record(records.PolicyChanged(policy, 0), version)
+        await check_selection(self.environment, release, policy)
+        await self.check_blackout_subjects(policy.blackouts)
+
+    def list_postponed_reboots(
+        self, release: str, nodes: Iterable[str]
+    ) -> dict[str, records.RebootPending]:
+        """Return those that the operator has postponed ahead of the upgrade to `release`."""
+        if self.state.get_unfinished_operation() or is_hitless_release(release):
+            return {}
+        manifest = self.environment.get_bundle(release).manifest
+        hosts = filter(
+            manifest.requires_reboot, sorted(self.state.postponed_hosts.intersection(nodes))
+        )
+        return {host: records.RebootPending(host, release) for host in hosts}
+
+    async def get_upgrade(self, release: str) -> Transition:
+        environment = self.environment.select_for_release(release)
+        new = environment.get_bundle(release)
+        if operation := self.state.get_unfinished_operation():
+            plan = operation.plan
+            if not operation.is_rollback and operation.newer_release != release:
+                return await self._get_replacement(operation, new)
+            # A rollback that cannot go on gives way to the upgrade that it replaced.
+            if operation.newer_release != release or operation.state == "rolling_back":
+                raise RefusedError(
+                    f"the {plan.direction} from release {plan.source_release} to"
+                    f" {plan.target_release} is {operation.state}, and must finish first"
+                )
+            return dataclasses.replace(environment.get_transition(plan), direction="upgrade")
+        current = (await environment.driver.get_version()).contracted
+        subject = "hitless" if is_hitless_release(release) else "the cloud"
+        if current == release:
+            raise RefusedError(f"{subject} is already on release {release}")
+        if current not in new.manifest.upgrades_from:
+            raise RefusedError(
+                f"release {release} upgrades from {list(new.manifest.upgrades_from)},"
+                f" but {subject} is on release {current}"
+            )
+        if problems := await environment.driver.find_release_problems(new):
+            raise RefusedError(f"release {release} cannot be applied: {'; '.join(problems)}")
+        return Transition("upgrade", environment.get_bundle(current), new)
+
+    async def _get_replacement(self, operation: Operation, new: Bundle) -> Transition:
+        """Return the upgrade from the source of `operation` to the corrected release `new`."""
+        plan, release = operation.plan, new.manifest.release
+        prefix = f"release {release} cannot replace the upgrade to {plan.target_release}"
+        if is_hitless_release(release) or is_hitless_release(plan.target_release):
+            raise RefusedError(f"{prefix}, which is {operation.state}, and must finish first")
+        if release in plan.list_releases():
+            raise RefusedError(f"{prefix}, which supersedes it; run `hitless rollback`")
+        try:
+            await self.check_reversible(operation)
+        except IrreversibleError:
+            raise RefusedError(
+                f"{prefix}, which cannot be rolled back, and must finish first"
+            ) from None
+        current = self.environment.get_transition(plan)
+        transition = Transition("upgrade", current.old, new, (*current.replaced, current.new))
+        problems = list(find_replacement_problems(self.state, transition))
+        if problems := problems or await self.environment.driver.find_release_problems(new):
+            raise RefusedError(
+                f"{prefix}: {'; '.join(problems)}. Correct the release; otherwise"
+                " `hitless finalize` or `hitless rollback` must finish first"
+            )
+        return transition
+
+    def check_boundary(self, operation: Operation) -> None:
+        if step := operation.find_rollback_boundary():
+            if step not in operation.started_steps:
+                raise IrreversibleError(
+                    f"cannot roll back: the step {step} may have run unrecorded"
+                )
+            raise IrreversibleError(f"cannot roll back: the step {step} has ended that ability")
+
+    async def check_reversible(self, operation: Operation) -> None:
+        """The cloud decides: a step can have committed without its record."""
+        self.check_boundary(operation)
+        release = operation.plan.target_release
+        driver = self.environment.select_for_release(release).driver
+        version = await driver.get_version()
+        if version.contracted == release:
+            raise IrreversibleError(
+                f"cannot roll back: the contract of release {release} has committed"
+            )
+        if version.cap == release and not driver.guarantees.rollback_after_activation:
+            raise IrreversibleError(f"cannot roll back: release {release} is activated")
+
+    async def build_plan(self, transition: Transition, policy: Policy) -> Plan:
+        environment = self.environment.select_for_release(transition.new.manifest.release)
+        state, now = self.state, environment.clock.get_time()
+        policy = inherit_protections(policy, state.get_unfinished_operation())
+        await self.check_new_policy(transition.new.manifest.release, policy)
+        survey = await survey_nodes(environment, node_retry_s=0)
+        new, operation = transition.new.manifest, state.get_unfinished_operation()
+        replaced = [bundle.manifest.release for bundle in transition.replaced]
+        platforms: dict[str, records.Platform] = dict.fromkeys(survey.nodes, "old")
+        reboots, reboot_nodes = state.pending_reboots, tuple[str, ...]()
+        if operation and operation.newer_release == new.release:
+            platforms = state.platforms
+        elif operation:
+            keeps_platform = has_same_platform(transition.new, transition.replaced[-1])
+            platforms |= carry_platforms(state, keeps_platform=keeps_platform)
+            reboots = carry_reboots(state, operation.newer_release, new.release)
+            reboot_nodes = tuple(filter(new.requires_reboot, sorted(platforms)))
+        hosts = await list_hosts(environment)
+        postponed = self.list_postponed_reboots(new.release, survey.nodes)
+        postpones = policy.postpone_reboots is True
+        nodes = find_remaining_nodes(
+            transition, survey, platforms, hosts, reboots | postponed, postpones_reboots=postpones
+        )
+        in_place = set(postponed)
+        if postpones:
+            reboot_nodes = tuple(filter(new.requires_reboot, sorted(platforms)))
+            in_place |= {n.name for n in nodes if n.strategy != "reboot"}.intersection(reboot_nodes)
+        skipped = state.deferred_hosts | state.maintenances.keys()
+        blockers = [
+            *find_survey_blockers(transition, survey),
+            *find_component_blockers(
+                transition.old.manifest,
+                new,
+                [survey.nodes[host] for host in sorted(in_place)],
+                is_in_place=True,
+            ),
+            *describe_unreachable(
+                member
+                for node, members in survey.members.items()
+                if node not in skipped
+                for member in members
+                if member.release not in replaced  # Their failure is what the release corrects.
+            ),
+            *await environment.driver.check_cloud(),
+        ]
+        if transition.direction == "upgrade":
+            window = policy.find_window(now)
+            window_end = window.end if window else policy.get_window_end(now)
+            blockers += await find_unmet_preconditions(environment, transition, survey, window_end)
+        excused_signals = operation.plan.excused_signals if operation else ()
+        if transition.direction == "upgrade":
+            if operation and operation.newer_release != new.release:
+                checks = (environment.check_signals(g, new.release) for g in MIXED_FLEET_GATES)
+                results = await run_concurrently(*checks)
+                excused_signals = tuple(sorted({b.subject for items in results for b in items}))
+            else:
+                failures = await environment.check_signals("preflight", new.release)
+                blockers += (item for item in failures if item.subject not in excused_signals)
+            if (policy.soak_s or policy.max_deferred_hosts) and not is_hitless_release(new.release):
+                nodes = await add_hardware_classes(environment, survey, nodes)
+        if transition.direction == "upgrade" and covers_preflight(state, policy, nodes, blockers):
+            blockers = []
+        changed_hosts: set[str] = set()
+        if operation and operation.plan.target_release == transition.target.manifest.release:
+            changed_hosts = hosts.keys() - {node.name for node in nodes}
+        guarantees = environment.driver.guarantees
+        plan = build_plan(transition, nodes, policy, guarantees, blockers, changed_hosts)
+        if policy.copy_ahead_hosts:
+            obstacle = await environment.driver.find_copy_ahead_obstacle()
+            plan = msgspec.structs.replace(plan, copy_ahead_obstacle=obstacle)
+        return msgspec.structs.replace(
+            plan, reboot_nodes=reboot_nodes, excused_signals=excused_signals
+        )
