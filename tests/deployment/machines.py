@@ -103,7 +103,7 @@ def boot_machine(name, directory, source=".", mounts=()):
                 machine = Machine(name, wait_for_systemd(process))
                 machine.wait_until_succeeds("systemctl is-active multi-user.target", 30)
                 if source:
-                    machine.install_hitless("0.3.0", source)
+                    machine.install_hitless("0.4.0", source)
                 yield machine
             finally:
                 process.kill()

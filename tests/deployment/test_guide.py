@@ -27,7 +27,7 @@ NODE_ROLES = ("control", "network", "host")
 CONTROL_NODES = {"control-0", "control-1", "control-2"}
 # Ansible runs on the operator's machine, whose only links lead to the other machines.
 OPERATOR_SCRIPT = """
-prefix=/opt/hitless/0.3.0
+prefix=/opt/hitless/0.4.0
 python3 -m venv --without-pip $prefix
 packages=$(echo $prefix/lib/*/site-packages)
 python3 -m zipfile -e ~/.hitless/wheels/hitless-*.whl $packages
@@ -161,7 +161,7 @@ def change_inventory(machines):
     assert {machines[name].run_script(show_setting) for name in CONTROL_NODES} == {"128MB"}
     assert list_process_ids(hosts) == process_ids
     assert control.run_script("pgrep -x haproxy") == proxy_ids
-    assert list_daemon_versions(machines) == {"0.4.0"}
+    assert list_daemon_versions(machines) == {"0.5.0"}
     for address, name in (("10.5.0.10:443", "control-0"), ("10.1.0.10:7003", "control-0-server")):
         operator.wait_until_succeeds(
             f"openssl s_client -connect {address} </dev/null | openssl x509"
@@ -212,9 +212,9 @@ def disturb_daemons(machines):
     nodes = {name: machine for name, machine in machines.items() if name.startswith(NODE_ROLES)}
     for machine in nodes.values():
         machine.run_script(
-            "cd /opt/hitless; cp -al 0.3.0 0.3.9; sed -i s/0.3.0/0.3.9/ 0.3.9/bin/hitless"
+            "cd /opt/hitless; cp -al 0.4.0 0.4.9; sed -i s/0.4.0/0.4.9/ 0.4.9/bin/hitless"
         )
-    host.run_script("ln -sfn 0.3.9 /opt/hitless/current")
+    host.run_script("ln -sfn 0.4.9 /opt/hitless/current")
     for script in (
         "systemctl kill --kill-whom=main --signal=KILL hitless-node",
         "systemctl stop hitless-node; sleep 1; systemctl start hitless-node",
@@ -225,12 +225,12 @@ def disturb_daemons(machines):
         host.wait_until_succeeds(
             f"! [ -e /proc/{previous_pid} ] && systemctl is-active hitless-node"
         )
-    assert "0.3.9" in host.run_script(f"ps -o args= {host.get_main_pid('hitless-node')}")
+    assert "0.4.9" in host.run_script(f"ps -o args= {host.get_main_pid('hitless-node')}")
     for name, machine in nodes.items():
-        machine.run_script("/opt/hitless/0.3.9/bin/hitless self replace")
+        machine.run_script("/opt/hitless/0.4.9/bin/hitless self replace")
         if name.startswith("control"):
             machine.run_script("systemctl restart hitless-server")
-    assert list_daemon_versions(machines) == {"0.3.9"}
+    assert list_daemon_versions(machines) == {"0.4.9"}
     wait_for_members(machines["operator"])
     upgrade_hitless(machines)
     assert host.run_script(LIST_SERVICES) == service_pids
@@ -252,21 +252,21 @@ def upgrade_hitless(machines):
     postmaster_pid = primary.run_script("pgrep -ox postgres")
 
     def apply_release(appended_sources):
-        wheel = build_wheel(operator.root / "root", "0.4.0", appended_sources).name
-        options = "--upgrades-from 0.3.9 --key ~/.hitless/authority/release.key"
+        wheel = build_wheel(operator.root / "root", "0.5.0", appended_sources).name
+        options = "--upgrades-from 0.4.9 --key ~/.hitless/authority/release.key"
         bundle = operator.run_script(f"cd; hitless self pack {wheel} {options}")
         operator.run_script(f"cd; {CLIENT} release upload --replace {bundle}")
         options = "--soak 0s --yes --wait-on-pause"
-        return operator.try_script(f"{CLIENT} apply --to hitless-0.4.0 {options}")
+        return operator.try_script(f"{CLIENT} apply --to hitless-0.5.0 {options}")
 
     result = apply_release({"hitless/server/app.py": "raise SystemExit('defective')\n"})
-    assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.3.9"}), result
-    assert "`hitless server` of version 0.4.0 exited" in operator.run_script(
+    assert (result.returncode, list_daemon_versions(machines)) == (3, {"0.4.9"}), result
+    assert "`hitless server` of version 0.5.0 exited" in operator.run_script(
         f"{CLIENT} status --json"
     )
     operator.run_script(f"{CLIENT} rollback --yes")
     result = apply_release({})
-    assert (result.returncode, list_daemon_versions(machines)) == (0, {"0.4.0"}), result
+    assert (result.returncode, list_daemon_versions(machines)) == (0, {"0.5.0"}), result
     operator.run_script(f"{CLIENT} finalize --yes")
     assert primary.run_script("pgrep -ox postgres") == postmaster_pid
 

@@ -17,7 +17,7 @@ INVALID_FIELDS = {
     "selector": {"hosts": "rack=none"},
     "budget": {"budgets": (Budget("role=etdc", min_available=1),)},
 }
-NEW_FIELDS = {  # hitless 0.2.1 refuses a policy with any of them.
+NEW_FIELDS = {  # hitless 0.3.0 refuses a policy with any of them.
     "blackouts": {"host-0": (format_period(0, 900),)},
     "budgets": (Budget("role=host", min_available=1),),
     "copy_ahead_hosts": 0,
@@ -33,13 +33,13 @@ NEW_FIELDS = {  # hitless 0.2.1 refuses a policy with any of them.
 }
 
 
-def test_each_field_that_0_2_1_lacks_needs_format_3():
+def test_each_field_that_0_3_0_lacks_needs_format_4():
     optional = {
         item.name for item in msgspec.structs.fields(Policy) if item.default is msgspec.UNSET
     }
     assert optional - {"max_deferred_hosts"} == NEW_FIELDS.keys()
     for name, value in NEW_FIELDS.items():
-        assert get_format_version(records.PolicyChanged(Policy(**{name: value}), 0)) == 3, name
+        assert get_format_version(records.PolicyChanged(Policy(**{name: value}), 0)) == 4, name
 
 
 async def check_refusal(command, fields, format_version=None):
@@ -71,9 +71,10 @@ async def test_invalid_policy_stops_nothing(command, name):
 
 @pytest.mark.parametrize("command", ["rollback", "set"])
 @pytest.mark.parametrize("name", ["budgets", "schedule"])
+@pytest.mark.parametrize("format_version", [2, 3])
 @on_virtual_loop
-async def test_policy_that_0_2_1_could_not_read_stops_nothing(command, name):
-    await check_refusal(command, {name: NEW_FIELDS[name]}, format_version=2)
+async def test_policy_that_a_predecessor_cannot_read_stops_nothing(command, name, format_version):
+    await check_refusal(command, {name: NEW_FIELDS[name]}, format_version)
 
 
 @pytest.mark.parametrize("command", ["rollback", "set", "resume"])

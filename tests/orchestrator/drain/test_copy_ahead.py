@@ -404,4 +404,4 @@ async def test_destination_that_stays_lost_holds_only_its_sources(unreachable_ho
 
 def test_policy_without_copy_ahead_stays_readable_by_the_previous_release():
     assert "copy_ahead_hosts" not in msgspec.to_builtins(Policy())
-    assert get_format_version(records.PolicyChanged(Policy(copy_ahead_hosts=0), 0)) == 3
+    assert get_format_version(records.PolicyChanged(Policy(copy_ahead_hosts=0), 0)) == 4

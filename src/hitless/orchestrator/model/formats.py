@@ -11,7 +11,9 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.plan import Plan
 
-JOURNAL_FORMAT_VERSION = 3
+JOURNAL_FORMAT_VERSION = 4
+FLEET_ID_FORMAT_VERSION = 3  # The first that has the records about the nodes' headers.
+_PREDECESSOR_VERSIONS = {"hitless-0.2.1": 2, "hitless-0.3.0": 3}
 _VERSION_1_TYPES = (
     records.OperationStarted,
     records.PolicyChanged,
@@ -48,6 +50,25 @@ _VERSION_2_TYPES = (
     records.StepUndone,
     records.MaintenanceResumed,
 )
+_VERSION_3_TYPES = (
+    records.FormatLimited,
+    records.DriverStateRestored,
+    records.RebootDropped,
+    records.RollbackEnded,
+    records.RecoveryEnded,
+    records.PhaseStarted,
+    records.RebootPostponed,
+    records.FleetRegistered,
+    records.JournalOutdated,
+    records.FleetRecovered,
+    records.MaintenanceRecovered,
+    records.SchemaTableChanged,
+)
+_TYPE_VERSIONS: dict[type[records.Record], int] = {
+    record_type: version
+    for version, types in enumerate((_VERSION_1_TYPES, _VERSION_2_TYPES, _VERSION_3_TYPES), 1)
+    for record_type in types
+}
 _VERSION_1_REASONS = frozenset(
     (
         "member_unreachable",
@@ -79,17 +100,22 @@ class FormatError(RefusedError):
     """The journal's format limit excludes a record."""
 
 
+def get_readable_version(hitless_release: str) -> int:
+    """Return the newest format version that this server and one of `hitless_release` both read."""
+    return _PREDECESSOR_VERSIONS.get(hitless_release, JOURNAL_FORMAT_VERSION)
+
+
 def get_format_version(record: records.Record) -> int:
     """Return the oldest format version that can express `record`."""
-    if type(record) not in _VERSION_1_TYPES:
-        return 2 if type(record) in _VERSION_2_TYPES else 3
+    if (version := _TYPE_VERSIONS.get(type(record), JOURNAL_FORMAT_VERSION)) > 1:
+        return version
     match record:
         case records.OperationStarted(Plan(policy=policy)) | records.PolicyChanged(policy) if (
             policy.copy_ahead_hosts is not msgspec.UNSET
         ):
-            return 3
+            return 4
         case records.OperationStarted(plan) if plan.single_rack_roles:
-            return 3
+            return 4
         case records.OperationStarted(Plan(policy=policy)) | records.PolicyChanged(policy) if (
             isinstance(policy.max_deferred_hosts, str)
             or policy.is_window_chosen is not msgspec.UNSET
@@ -102,7 +128,7 @@ def get_format_version(record: records.Record) -> int:
             or policy.notice_s is not msgspec.UNSET
             or policy.unmigratable_guests is not msgspec.UNSET
         ):
-            return 3
+            return 4
         case records.OperationStarted(plan) if plan.replaced_releases:
             return 2
         case records.OperationStarted(plan) if plan.services:
@@ -114,7 +140,7 @@ def get_format_version(record: records.Record) -> int:
         case records.OperationStarted(plan):
             blockers = plan.blockers
         case records.MaintenanceStarted(is_early=True):
-            return 3
+            return 4
         case records.MaintenanceStarted():
             blockers = record.known_blockers
         case records.NodeFailed() | records.Paused():
@@ -124,7 +150,7 @@ def get_format_version(record: records.Record) -> int:
         case _:
             blockers = ()
     if any(blocker.reason in ("host_waiting", "reboots_postponed") for blocker in blockers):
-        return 3
+        return 4
     return 1 if all(blocker.reason in _VERSION_1_REASONS for blocker in blockers) else 2
 
 

@@ -303,8 +303,8 @@ class JournalState:
     max_format_version: int | None = None
 
     def is_format_limited(self) -> bool:
-        """Whether the records of format version 3 are excluded."""
-        return self.max_format_version is not None and self.max_format_version < 3
+        """Whether the records of format version 4 are excluded."""
+        return self.max_format_version is not None and self.max_format_version < 4
 
     def get_restore_strategy(self, change: records.MaintenanceStarted) -> Strategy:
         """Since the host's `change`, a job may have rebooted it, and any guest may have arrived."""

@@ -18,7 +18,7 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.drain_protocol import DrainPlannerFactory
 from hitless.orchestrator.model.errors import RefusedError
-from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
+from hitless.orchestrator.model.formats import get_readable_version
 from hitless.orchestrator.model.hooks import Hooks
 from hitless.orchestrator.model.journal import Journal, SnapshotStore
 from hitless.orchestrator.model.plan import Plan
@@ -392,7 +392,8 @@ class Orchestrator:
     def _start_operation(self, plan: Plan, actor: str, ticket: str, comment: str) -> None:
         window_end = plan.policy.get_window_end(self.environment.clock.get_time())
         if is_hitless_release(plan.target_release) and not self.state.get_unfinished_operation():
-            self._recorder.submit(records.FormatLimited(JOURNAL_FORMAT_VERSION), actor)
+            version = get_readable_version(plan.source_release)
+            self._recorder.submit(records.FormatLimited(version), actor)
         reboots = self._plans.list_postponed_reboots(
             plan.target_release, (n.name for n in plan.nodes)
         )

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER, replace_maintenance_owners
-from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
+from hitless.orchestrator.model.formats import get_readable_version
 from hitless.orchestrator.model.headers import build_fleet_header, describe_reboot
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
@@ -216,9 +216,7 @@ class Adoption:
         for node, (earlier, _) in reboots.items():
             _submit_reboot(self._recorder, node, earlier)
         if is_hitless_release(plan.target_release):
-            # Only a server of this version registers a fleet, once no rollback can replace it.
-            is_registered = bool(self._state.recovery.fleet_id)
-            self._submit(records.FormatLimited(JOURNAL_FORMAT_VERSION if is_registered else 2))
+            self._submit(records.FormatLimited(get_readable_version(plan.source_release)))
         self._start_operation(plan)
         for node, (_, reboot) in reboots.items():
             if not (operation.is_rollback and reboot and reboot.is_undo):

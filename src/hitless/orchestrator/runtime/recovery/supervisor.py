@@ -9,7 +9,7 @@ from typing import cast
 from hitless.orchestrator.driver import BlockedError, Blocker, Driver
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.errors import RefusedError
-from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
+from hitless.orchestrator.model.formats import FLEET_ID_FORMAT_VERSION
 from hitless.orchestrator.model.status import Status, describe_blockers
 from hitless.orchestrator.runtime.bundles import BundleCatalog
 from hitless.orchestrator.runtime.calls import call_with_retry, map_concurrently
@@ -78,8 +78,8 @@ class Recovery:
         exit at that entry.
         """
         async with self._lock:
-            limit = self._state.max_format_version or JOURNAL_FORMAT_VERSION
-            if self._exchange.is_writable or limit < JOURNAL_FORMAT_VERSION:
+            limit = self._state.max_format_version or FLEET_ID_FORMAT_VERSION
+            if self._exchange.is_writable or limit < FLEET_ID_FORMAT_VERSION:
                 return
             subject = "is restored"
             try:
