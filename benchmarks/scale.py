@@ -64,7 +64,7 @@ WHERE relname IN ('heartbeats', 'heartbeat_sessions', 'session_members')"""
 
 
 def load_scaled_scenario(host_count, requests_per_s, releases=("1", "2"), proxy_thread_count=1):
-    """A release's name starts with its format version, as in 5.0.1."""
+    """A release's name starts with its format version, as in 6.0.1."""
     document = load_scaled_document(SCENARIO_PATH, host_count)
     document["api"]["requests_per_s"] = requests_per_s or document["api"]["requests_per_s"]
     document["api"]["proxy_thread_count"] = proxy_thread_count
@@ -349,7 +349,7 @@ if __name__ == "__main__":
     parser.add_argument("operations", nargs="+", choices=operations)
     parser.add_argument("--hosts", type=int, default=4000, help="a multiple of 20, from 80")
     parser.add_argument("--requests-per-s", type=int, help="default: in proportion to the hosts")
-    parser.add_argument("--releases", default="5,5.0.1", help="default: %(default)s")
+    parser.add_argument("--releases", default="6,6.0.1", help="default: %(default)s")
     parser.add_argument("--proxy-threads", type=int, default=1, help="default: %(default)s")
     parser.add_argument("--machines", default="", help="as for `hitless lab up`")
     parser.add_argument("--machine", type=int, default=0)

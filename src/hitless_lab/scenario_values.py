@@ -10,7 +10,7 @@ from hitless_cloud.services.limits import MAX_MEMORY_MIB
 MAX_HOST_COUNT = 10_000
 MAX_GUEST_COUNT = 250_000
 DEFAULT_POOL = "general"
-RELEASE_NUMBERS = (1, 2, 3, 4, 5)
+RELEASE_NUMBERS = (1, 2, 3, 4, 5, 6)
 
 Count = Annotated[int, Meta(ge=0, le=MAX_GUEST_COUNT)]
 PositiveCount = Annotated[int, Meta(ge=1, le=MAX_GUEST_COUNT)]

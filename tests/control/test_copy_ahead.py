@@ -11,7 +11,7 @@ from tests.control.test_migrations import Fleet
 @pytest.fixture
 async def fleet(create_cloud):
     fleet = Fleet()
-    await fleet.start(await create_cloud(5), 5)
+    await fleet.start(await create_cloud(6), 6)
     return fleet
 
 
@@ -78,7 +78,7 @@ async def test_guest_that_is_pinned_during_its_copy_stays(fleet, create_driver):
 async def test_lower_cap_aborts_copies_and_refuses_new_ones(fleet, create_driver):
     async def lower_cap(connection):
         async with operations.cancel_unsupported_copies(connection):
-            await connection.execute("UPDATE version_state SET cap = 4, contracted = 4")
+            await connection.execute("UPDATE version_state SET cap = 5, contracted = 5")
 
     driver = await create_driver(1)
     await driver.copy_ahead("move", 10)
@@ -87,6 +87,6 @@ async def test_lower_cap_aborts_copies_and_refuses_new_ones(fleet, create_driver
     await fleet.cloud.run_operation(lower_cap)
 
     assert (await fleet.get_phase(), await get_ahead_ids(fleet.source)) == ("aborting", ())
-    assert "cap is 4" in await driver.find_copy_ahead_obstacle()
-    with pytest.raises(BlockedError, match="cap is 4"):
+    assert "cap is 5" in await driver.find_copy_ahead_obstacle()
+    with pytest.raises(BlockedError, match="cap is 5"):
         await driver.copy_ahead("other", 10)

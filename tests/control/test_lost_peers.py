@@ -23,11 +23,11 @@ from tests.support.known_issues import expect_known_issue, mark_known_issue
 # Only these members count, so no heartbeat of the test's own links decides a test.
 COMPUTE_AGENT_SQL = """
 WITH added AS (
-    INSERT INTO members VALUES ($1, $1, 'compute_agent', 5, 1) RETURNING incarnation)
+    INSERT INTO members VALUES ($1, $1, 'compute_agent', 6, 1) RETURNING incarnation)
 INSERT INTO heartbeats SELECT incarnation, 'infinity' FROM added"""
 
 
-async def start_fleet(create_cloud, release=5):
+async def start_fleet(create_cloud, release=6):
     fleet = Fleet()
     await fleet.start(await create_cloud(release), release)
     for host in ("source", "destination"):
@@ -64,7 +64,7 @@ async def test_guest_moves_elsewhere_once_its_source_has_aborted(fleet):
 
     row = await fleet.get_row()
     assert (await fleet.get_state(), row.detail) == ("aborted", "host destination is unreachable")
-    await fleet.cloud.add_node("other", release=5)
+    await fleet.cloud.add_node("other", release=6)
     await fleet.cloud.database.execute(COMPUTE_AGENT_SQL, "other")
     assert await fleet.reserve([Move("again", fleet.guest_id, "source", "other")])
     assert await get_guests(fleet.destination) == {}
@@ -127,8 +127,8 @@ async def test_source_that_lost_its_guest_cannot_rule_out_an_unreachable_destina
 
 @pytest.mark.parametrize(
     ("release", "hosts", "timeout_s"),
-    [(4, ["source"], 0), (5, ["source", "destination"], 0), (5, ["source"], 3600), (5, [], 0)],
-    ids=["cap 4", "database failover", "before the timeout", "all reachable"],
+    [(5, ["source"], 0), (6, ["source", "destination"], 0), (6, ["source"], 3600), (6, [], 0)],
+    ids=["cap 5", "database failover", "before the timeout", "all reachable"],
 )
 async def test_copy_continues(create_cloud, release, hosts, timeout_s):
     fleet = await start_fleet(create_cloud, release)

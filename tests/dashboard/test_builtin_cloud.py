@@ -60,7 +60,7 @@ async def test_operator_starts_sees_and_drops_a_copy_ahead(tmp_path):
         open_page(lab.server_urls[0]) as page,
     ):
         await sign_in(page, Path(lab.directory, "viewer.token").read_text())
-        options = ("--to", "5.0.1", "--soak", "0s", "--copy-ahead-hosts", "1")
+        options = ("--to", "6.0.1", "--soak", "0s", "--copy-ahead-hosts", "1")
         output = await run_command("apply", *options, "--yes", "--detach")
         assert "the guests of 1 more host are copied ahead" in output
         await expect(page.locator("#legend")).to_contain_text("1 in maintenance", timeout=60_000)

@@ -85,7 +85,7 @@ PRODUCT_TYPES = {
     ],
     "node state 1": node_state.Header | node_state.Selection | node_state.StepRecord,
     "openstack state 1": openstack_state.State,
-    "process record 1": ProcessRecord,
+    "process record 1 of manifest 3": ProcessRecord,  # It embeds a component.
     "unit environment 1": EnvironmentHeader,
     "supervision 1": tuple[
         supervision.Launch, supervision.ServiceMessage, supervision.AgentMessage

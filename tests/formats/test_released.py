@@ -1,4 +1,4 @@
-"""Releases 1 to 4 are installed in clouds, so no command records their fingerprints again."""
+"""Releases 1 to 5 are installed in clouds, so no command records their fingerprints again."""
 
 import hashlib
 import json
@@ -19,7 +19,7 @@ def test_formats_of_released_versions_are_unchanged():
 
 def test_sql_of_released_versions_is_unchanged():
     paths = [PACKAGE_DIRECTORY / "compat/schema.sql"]
-    paths += PACKAGE_DIRECTORY.glob("releases/v[1234]/schema/*.sql")
+    paths += PACKAGE_DIRECTORY.glob("releases/v[1-5]/schema/*.sql")
     digests = {
         str(path.relative_to(PACKAGE_DIRECTORY)): hashlib.sha256(path.read_bytes()).hexdigest()[:16]
         for path in paths

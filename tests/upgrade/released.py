@@ -2,13 +2,12 @@
 
 import subprocess
 
-from hitless_cloud.releases.build import list_release_numbers
 from tests.deployment.machines import REPOSITORY
 
 COMMIT = "a0dbd42"
 VERSION = "0.2.1"
 RELEASE = 4  # Its newest release of the cloud.
-NEXT_RELEASE = max(list_release_numbers())
+NEXT_RELEASE = RELEASE + 1
 UPGRADE_TABLE = {"releases": [RELEASE, NEXT_RELEASE]}
 
 

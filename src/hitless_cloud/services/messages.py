@@ -73,7 +73,7 @@ class HostState(Strict, frozen=True):
     revision: int
     guests: tuple[GuestSpec, ...]
     erased_volumes: tuple[VolumeSpec, ...] = ()  # Deleted volumes whose data this host discards.
-    # Its outgoing migrations that may copy, but not yet switch. Version 5 has the first.
+    # Its outgoing migrations that may copy, but not yet switch. Version 6 has the first.
     ahead_migration_ids: tuple[str, ...] = ()
 
 

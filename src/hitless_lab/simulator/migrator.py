@@ -166,7 +166,7 @@ class Migrator:
         self.fail_migrations(host)
 
     def _awaits_report(self, move: Move) -> bool:
-        """As from cap 5 on, one host suffices once the other has been silent for long enough."""
+        """As from cap 6 on, one host suffices once the other has been silent for long enough."""
         silent = self._lost_peer_timers.keys() & (move.source, move.destination)
         return len(silent) == 2 or not silent <= self._lost_hosts
 

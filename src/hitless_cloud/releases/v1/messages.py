@@ -105,7 +105,7 @@ def _decode_guests(report: ReportGuests) -> neutral.ReportGuests:
 
 def check_no_copy_ahead(state: neutral.HostState) -> None:
     if state.ahead_migration_ids:
-        raise ValueError(f"versions 1 to 4 have no ahead_migration_ids={state.ahead_migration_ids}")
+        raise ValueError(f"versions 1 to 5 have no ahead_migration_ids={state.ahead_migration_ids}")
 
 
 def _encode_host(state: neutral.HostState) -> HostState:

@@ -5,7 +5,6 @@ request  HostHeartbeat is new, and with it the relay of compat/relay.py
 request  CopyAhead is new
 request  WatchRoutes can ask for a page
 reply    RouteState can be a page
-reply    HostState names the copies ahead
 """
 
 from hitless.protocol.configuration import Strict
@@ -19,7 +18,6 @@ from hitless_cloud.services.hypervisor.messages import CopyAhead
 _OWN_WIRE_TYPES = (
     neutral.ReportGuests,
     neutral.WatchRoutes,
-    neutral.HostState,
     HostHeartbeat,
     HostHeartbeatReply,
     CopyAhead,

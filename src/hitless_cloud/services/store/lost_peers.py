@@ -13,7 +13,7 @@ from hitless_cloud.services.store.transactions import SHARED_LOCK_SQL, change_le
 # Exceeds the 6 s for which a failover of the database makes members unreachable.
 LOST_PEER_TIMEOUT_S = 10.0
 # An older compute agent does not ask for the outcome of every migration that finished without it.
-_MIN_CAP = 5
+_MIN_CAP = 6
 
 # The migrations with exactly one unreachable host, and that host.
 _UNREACHABLE_PEERS_SQL = f"""

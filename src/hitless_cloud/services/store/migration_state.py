@@ -6,7 +6,7 @@
         v           v          v      v
         +-----------+------- aborted -+
 
-From cap 5 on, a copy can start ahead of its drain. It aborts like the phase that agents see.
+From cap 6 on, a copy can start ahead of its drain. It aborts like the phase that agents see.
 
     reserved -> preparing_ahead -> copying_ahead -> idle_ahead
                       |                 |              |
@@ -27,7 +27,7 @@ AHEAD_PHASES: dict[Phase, MigrationPhase] = {  # What agents see of each.
     "copying_ahead": "copying",
     "idle_ahead": "copying",
 }
-COPY_AHEAD_VERSION = 5
+COPY_AHEAD_VERSION = 6
 _FINAL_PHASES = ("completed", "aborted")
 _MAX_DETAIL_LENGTH = 1000
 # Notes in `detail`, which no report replaces during an abort. The driver's interface freezes

@@ -1,0 +1,7 @@
+"""Handoff state, version 6."""
+
+from hitless_cloud.compat.codec import Codec, Formats
+from hitless_cloud.releases.v5 import handoff as previous
+
+FORMATS: Formats = {**previous.FORMATS}
+STATE_CODEC = Codec({5: previous.FORMATS, 6: FORMATS})
