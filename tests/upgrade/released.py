@@ -1,14 +1,24 @@
-"""The supported predecessor, hitless 0.2.1, which these tests take from the Git history."""
+"""The versions beside which this one runs. These tests take them from the Git history."""
 
 import subprocess
+from typing import NamedTuple
 
 from tests.deployment.machines import REPOSITORY
 
-COMMIT = "a0dbd42"
-VERSION = "0.2.1"
-RELEASE = 4  # Its newest release of the cloud.
-NEXT_RELEASE = RELEASE + 1
-UPGRADE_TABLE = {"releases": [RELEASE, NEXT_RELEASE]}
+
+class Predecessor(NamedTuple):
+    version: str
+    commit: str
+    release: int  # Its newest release of the cloud.
+
+    @property
+    def upgrade_table(self):
+        return {"releases": [self.release, self.release + 1], "released_commit": self.commit}
+
+
+PREDECESSORS = (Predecessor("0.2.1", "a0dbd42", 4), Predecessor("0.3.0", "aa2cc6d2", 5))
+OLDEST, LATEST = PREDECESSORS
+COMMIT = OLDEST.commit
 
 
 def extract_commit(directory, commit=COMMIT):

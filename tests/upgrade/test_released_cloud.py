@@ -1,4 +1,4 @@
-"""From a cloud whose daemons, bundles and schema are those of hitless 0.2.1, under load."""
+"""From a cloud whose daemons, bundles and schema are those of a predecessor, under load."""
 
 import asyncio
 import contextlib
@@ -35,7 +35,10 @@ from tests.upgrade import released
 
 VERSION = importlib.metadata.version("hitless")
 KEYS = create_release_keys()
-# A leader of this version journals them, and one of 0.2.1 must read that after the rollback.
+EACH_PREDECESSOR = pytest.mark.parametrize(
+    "predecessor", released.PREDECESSORS, ids=lambda x: x.version
+)
+# A leader of this version journals them, and a predecessor must read that after the rollback.
 COMMANDS_BEFORE_ROLLBACK = ("host drain host-3", "host uncordon host-3", "set --window=4h")
 SCHEMA_SCRIPT = """import sys
 from hitless_cloud.releases.build import get_initial_schema
@@ -55,9 +58,9 @@ def test_missing_commit_is_named():
 
 
 @contextlib.asynccontextmanager
-async def observe_released_lab(directory, upgrade, **expected):
+async def observe_released_lab(directory, predecessor, upgrade, **expected):
     """The CLI is the released one too, until the test clears `python_path`."""
-    source = released.extract_commit(directory / "released") / "src"
+    source = released.extract_commit(directory / "released", predecessor.commit) / "src"
     install_version = installations.install_version
 
     def get_initial_schema(*arguments):
@@ -66,7 +69,7 @@ async def observe_released_lab(directory, upgrade, **expected):
         return subprocess.check_output(command, env=environment, text=True)
 
     def install_released_version(node, _version):
-        install_version(node, released.VERSION, source)
+        install_version(node, predecessor.version, source)
 
     path = write_scenario(
         directory,
@@ -88,7 +91,7 @@ async def observe_released_lab(directory, upgrade, **expected):
                 lifecycle.open_lab(load_scenario(path), options)
             )
         lab = await stack.enter_async_context(observe_lab(cloud))
-        assert get_versions(lab) == {released.VERSION}
+        assert get_versions(lab) == {predecessor.version}
         lab.python_path = source
         yield lab
 
@@ -97,12 +100,12 @@ def get_versions(lab):
     return set(list_daemon_versions(lab.description).values())
 
 
-async def upload_this_version(lab):
+async def upload_this_version(lab, predecessor):
     directory = Path(lab.description.directory)
     keys = load_credentials(directory / lifecycle.CREDENTIALS_FILE).release_keys
     (directory / "release.key").write_bytes(keys.private)
     wheel = await asyncio.to_thread(build_wheel, directory, VERSION)
-    options = (f"--upgrades-from={released.VERSION}", "--key=release.key")
+    options = (f"--upgrades-from={predecessor.version}", "--key=release.key")
     name = await lab.run_command("self", "pack", wheel, *options)
     await lab.run_command("release", "upload", name.strip())
 
@@ -176,47 +179,53 @@ async def replace_daemons_by_hand(lab, node, version=VERSION):
 
 
 @pytest.mark.lab
-async def test_daemons_and_then_the_cloud_are_upgraded_rolled_back_and_finalized(tmp_path):
+@EACH_PREDECESSOR
+async def test_daemons_and_then_the_cloud_are_upgraded_rolled_back_and_finalized(
+    tmp_path, predecessor
+):
     """Follows the changelog's steps. The first upgrade of hitless pauses with mixed daemons."""
-    async with observe_released_lab(tmp_path, released.UPGRADE_TABLE) as lab:
-        await upload_this_version(lab)
+    async with observe_released_lab(tmp_path, predecessor, predecessor.upgrade_table) as lab:
+        await upload_this_version(lab, predecessor)
         await pause_after_record(lab, f"hitless-{VERSION}", "1h", SoakStarted)
-        assert get_versions(lab) == {released.VERSION, VERSION}
+        assert get_versions(lab) == {predecessor.version, VERSION}
         await resume_until_ready(lab)
         assert get_versions(lab) == {VERSION}
         for command in COMMANDS_BEFORE_ROLLBACK:
             await lab.run_command(*command.split())
         await lab.run_command("rollback", "--yes")
-        assert get_versions(lab) == {released.VERSION}
+        assert get_versions(lab) == {predecessor.version}
         assert "host drain" in await lab.run_command("history")
         await lab.run_command("apply", f"--to=hitless-{VERSION}", "--soak=0s", "--yes")
         lab.python_path = ""
         await lab.run_command("finalize", "--yes")
         assert get_versions(lab) == {VERSION}
 
-        await assert_handoff_and_migration(lab, lab.upgrade_cloud(released.NEXT_RELEASE))
-        lab.observation.record_operation("rollback", released.RELEASE)
+        await assert_handoff_and_migration(lab, lab.upgrade_cloud(predecessor.release + 1))
+        lab.observation.record_operation("rollback", predecessor.release)
         await assert_handoff_and_migration(lab, lab.run_command("rollback", "--yes"))
-        await lab.upgrade_cloud(released.NEXT_RELEASE)
+        await lab.upgrade_cloud(predecessor.release + 1)
         await lab.run_command("finalize", "--yes")
         await lab.finish()
 
 
 @pytest.mark.lab
-async def test_operation_that_the_released_daemons_paused_is_taken_over(tmp_path):
-    upgrade = {"releases": [released.RELEASE - 1, released.RELEASE]}
+@EACH_PREDECESSOR
+async def test_operation_that_the_released_daemons_paused_is_taken_over(tmp_path, predecessor):
+    upgrade = predecessor.upgrade_table | {
+        "releases": [predecessor.release - 1, predecessor.release]
+    }
     pauses = [{"reason": "operator_hold"}]
     # As in scenarios/database. Outside the database's outage, the checker requires 99%.
     expected = {"required_pauses": pauses, "min_first_attempt_success_ratio": 0.5}
-    async with observe_released_lab(tmp_path, upgrade, **expected) as lab:
-        lab.observation.record_operation("upgrade", released.RELEASE)
-        await pause_after_record(lab, released.RELEASE, "0s", MigrationFinished)
+    async with observe_released_lab(tmp_path, predecessor, upgrade, **expected) as lab:
+        lab.observation.record_operation("upgrade", predecessor.release)
+        await pause_after_record(lab, predecessor.release, "0s", MigrationFinished)
         lab.python_path = ""
         control_nodes = lab.description.get_nodes("control")
         others = (*lab.description.get_nodes("network"), *lab.description.get_nodes("host"))
         for node in (*control_nodes, *others):
             await asyncio.to_thread(installations.install_version, node, VERSION)
-        for version in (VERSION, released.VERSION, VERSION):  # Each leads the paused operation.
+        for version in (VERSION, predecessor.version, VERSION):  # Each leads the paused operation.
             for node in control_nodes:
                 await replace_daemons_by_hand(lab, node, version)
             assert (await lab.client.get_status()).state == "paused"

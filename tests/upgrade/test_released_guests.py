@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.lab import run_scenario_file, write_scenario
-from tests.upgrade.released import UPGRADE_TABLE
+from tests.upgrade.released import OLDEST
 
 pytestmark = pytest.mark.lab
 
@@ -26,7 +26,7 @@ def test_node_agent_and_hypervisor_are_killed_together(tmp_path):
     path = write_scenario(
         tmp_path,
         "released-upgrade",
-        upgrade=UPGRADE_TABLE,
+        upgrade=OLDEST.upgrade_table,
         fleet=fleet,
         guests=guests,
         faults=faults,

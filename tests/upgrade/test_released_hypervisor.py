@@ -31,17 +31,19 @@ from tests.migration.test_connections import (
 )
 from tests.migration.test_migration import check_backlog_delivery
 from tests.support.waiting import wait_until
-from tests.upgrade.released import COMMIT
+from tests.upgrade.released import COMMIT, LATEST
 
 
-def use_released_bundle(host):
-    """Make release 2 of `host` the released one."""
-    content = build_released_bundles(COMMIT, {2: None}, host.keys.private)[2]
+def use_released_bundle(host, commit=COMMIT, release=2, name=None):
+    """Give `host` the `release` of `commit`, by default under its own number."""
+    content = build_released_bundles(commit, {release: None}, host.keys.private)[release]
     files = dict(open_bundle(content, host.keys.public).files)
     manifest = tomllib.loads(files[MANIFEST_PATH].decode())
     manifest["components"] = [c for c in manifest["components"] if c["name"] == "hypervisor"]
+    if name:
+        manifest |= {"release": name, "upgrades_from": [str(release)]}
     files[MANIFEST_PATH] = msgspec.toml.encode(manifest)
-    host.set_bundle(2, files)
+    host.set_bundle(name or release, files)
 
 
 @pytest.fixture
@@ -138,3 +140,14 @@ async def test_sparse_guest_takes_two_streams_to_the_released_hypervisor_and_bac
         for max_copied_mib in (190, 400):  # The released source sends every page.
             outcome = await mixed_cluster.migrate(spec, link_mib_per_s=1192)
             assert outcome.status == "switched" and outcome.copied_mib < max_copied_mib, outcome
+
+
+async def test_page_frames_move_to_the_latest_released_hypervisor_and_back(guest_path):  # noqa: F811
+    async with run_cluster(guest_path, link_mib_per_s=0, release=LATEST.release) as running:
+        use_released_bundle(host := running.hosts[1], LATEST.commit, LATEST.release, "released")
+        assert (await host.switch_to(host.get_bundle("released"), "step")).state == "succeeded"
+        spec = await running.start_guest(200, Workload(7, 8, 0.05, resident_ratio=0.7))
+        async with Load(spec.address, 7, bulk=False):
+            for _ in range(2):
+                outcome = await running.migrate(spec, link_mib_per_s=1192)
+                assert outcome.status == "switched" and outcome.copied_mib < 190, outcome

@@ -104,7 +104,7 @@ async def check_defective_version(lab, version, expected_detail):
 async def test_upgrade_with_defects_a_killed_leader_and_a_rollback(tmp_path):
     fleet = {"own_installations": True, "host_count": 2, "reboot_required_ranges": []}
     fleet["host_classes"] = [{"count": 2, "memory_mib": 96}]
-    upgrade = released.UPGRADE_TABLE
+    upgrade = released.OLDEST.upgrade_table
     path = write_scenario(tmp_path, "released-upgrade", fleet=fleet, upgrade=upgrade, faults=[])
     options = lifecycle.LaunchOptions(tmp_path / "lab")
     async with (
@@ -131,6 +131,6 @@ async def test_upgrade_with_defects_a_killed_leader_and_a_rollback(tmp_path):
         assert json.loads(output)["agent_version"] == "9.3"
         assert list_services(lab) == services
 
-        await lab.upgrade_cloud(released.NEXT_RELEASE)
+        await lab.upgrade_cloud(released.OLDEST.release + 1)
         await lab.run_command("finalize", "--yes")
         await lab.finish()

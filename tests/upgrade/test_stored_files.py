@@ -11,13 +11,17 @@ from hitless.database.client import Database
 from hitless.drivers.state import CREATE_TABLE_SQL
 from hitless.node.state import NodeState, Selection
 from hitless.orchestrator.driver import CloudVersion
+from hitless.orchestrator.model.clock import SystemClock
 from hitless.orchestrator.model.replay import apply_entry
+from hitless.orchestrator.model.snapshots import compute_snapshot_format
 from hitless.orchestrator.model.state import JournalState
+from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.protocol.bundle import load_bundle
 from hitless.protocol.configuration import load_toml
 from hitless.protocol.manifest import Manifest
+from hitless.server.leadership.election import Candidate
 from hitless.server.storage.backup import fetch_backup, read_backup, restore_backup
-from hitless.server.storage.store import JournalStore
+from hitless.server.storage.store import JournalStore, PostgresJournal
 from hitless_cloud.deployment import nbdkit_start
 from hitless_cloud.failover.disk import Disk
 from tests.drivers.harnesses import HOSTS, OpenStackHarness
@@ -31,9 +35,10 @@ def parametrize_commits(*commits):
     return pytest.mark.parametrize("stored", [STORED_DIRECTORY / c for c in commits], ids=commits)
 
 
-SINCE_0_1_0 = parametrize_commits("c6c4a59", "5fda0d7", "a0dbd42")
-SINCE_0_2_0 = parametrize_commits("5fda0d7", "a0dbd42")
-SINCE_0_2_1 = parametrize_commits("a0dbd42")
+SINCE_0_1_0 = parametrize_commits("c6c4a59", "5fda0d7", "a0dbd42", "aa2cc6d2")
+SINCE_0_2_0 = parametrize_commits("5fda0d7", "a0dbd42", "aa2cc6d2")
+SINCE_0_2_1 = parametrize_commits("a0dbd42", "aa2cc6d2")
+SINCE_0_3_0 = parametrize_commits("aa2cc6d2")
 
 
 @pytest.fixture
@@ -117,6 +122,22 @@ async def test_backup_is_restored_whole(stored, database):
     assert (await replay_journal(database)).operation.completed_hosts == set(NAMES)
 
 
+@SINCE_0_3_0
+async def test_snapshot_of_another_version_gives_way_to_the_whole_journal(stored, database):
+    backup, store = read_backup(stored / "static/journal.backup"), JournalStore(database)
+    await restore_backup(database, backup, await store.get_lease(), backup.documents)
+    [path] = (stored / "static").glob("*.snapshot")
+    epoch = await Candidate(database, "server").win_election()
+    await store.save_snapshot(epoch, path.stem, len(backup.entries), path.read_bytes())
+    assert await store.load_snapshot(path.stem)
+
+    journal = PostgresJournal(store)
+    await (recorder := Recorder(journal, SystemClock(), journal)).load()
+    assert await journal.load_snapshot(compute_snapshot_format()) is None
+    assert recorder.state == await replay_journal(database)
+    assert recorder.state.operation.completed_hosts == set(NAMES)
+
+
 @pytest.fixture
 async def stored_fleet(stored, database_config):
     """The static fleet, whose node agents start from their stored state directories."""
@@ -149,7 +170,7 @@ async def assert_state_is_kept(fleet, driver):
     assert (await driver.advance_schema_step(fleet.bundle, step)).done
 
 
-@SINCE_0_2_0
+@parametrize_commits("5fda0d7", "a0dbd42")  # The later ones keep the schema steps in the journal.
 async def test_static_driver_continues_from_its_documents(stored, stored_fleet, database):
     await insert_documents(database, (stored / "static").glob("*.json"))
     driver = await stored_fleet.create_driver(2)
@@ -159,13 +180,24 @@ async def test_static_driver_continues_from_its_documents(stored, stored_fleet, 
 
 
 @SINCE_0_2_1
-async def test_static_driver_recovers_from_the_replica_files(stored_fleet, postgres_server):
+async def test_static_driver_recovers_from_the_replica_files_or_headers(
+    stored_fleet, postgres_server
+):
     async with (server := Server(stored_fleet, postgres_server)).stack:
         await server.open_database()
         await server.start()
         await server.wait_for_recovery()
         status = server.leader.get_status()
         assert (status.state, status.target_release) == ("paused", "2")
+        await assert_state_is_kept(stored_fleet, server.leader.environment.driver)
+
+
+@SINCE_0_3_0
+async def test_static_driver_continues_from_its_backup(stored, stored_fleet, postgres_server):
+    async with (server := Server(stored_fleet, postgres_server)).stack:
+        await server.lose_database(read_backup(stored / "static/journal.backup"))
+        await server.wait_for_recovery()
+        assert server.leader.get_status().target_release == "2"
         await assert_state_is_kept(stored_fleet, server.leader.environment.driver)
 
 
