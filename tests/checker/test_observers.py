@@ -18,6 +18,7 @@ from hitless.rpc.peer import Frame, FrameKind
 from hitless_cloud.releases.build import CODE_ARCHIVE, collect_bundle_files
 from hitless_cloud.releases.v2.messages import CODEC
 from hitless_cloud.services.messages import ReportPorts
+from hitless_lab.probes import selection
 from hitless_lab.probes.capture import decode_frames
 from hitless_lab.probes.selection import ProbeSelector
 from hitless_lab.probes.sockets import create_socket, receive_data
@@ -138,6 +139,13 @@ def test_stream_is_decrypted_from_any_write(tls_flight, skipped_write_count, ski
     assert [frame for _, frame in stream.decrypt_frames(secrets)] == frames[skipped_frame_count:]
 
 
+@pytest.fixture
+def dense_hosts(monkeypatch):
+    """One guest stands for more than get their fast probes early."""
+    monkeypatch.setattr(selection, "MAX_EARLY_GUEST_COUNT", 0)
+
+
+@pytest.mark.usefixtures("dense_hosts")
 def test_fast_probes_run_ahead_of_maintenance_and_stop_after_it():
     selector = ProbeSelector(0.001, seed=1)
     selector.update_guests({f"guest-{index}": [f"host-{index}"] for index in range(9)})
@@ -194,6 +202,36 @@ def test_host_keeps_its_probes_between_its_announcement_and_its_maintenance():
     assert selector.compute_settings(2) == {"guest-1": expected}
 
 
+@pytest.mark.usefixtures("dense_hosts")
+def test_restored_host_does_not_displace_the_next_one():
+    """A notice overtakes the entries before it, which wait for their commit."""
+    selector = ProbeSelector(0.01, seed=1)
+    selector.update_guests({f"guest-{index}": [f"host-{index}"] for index in range(4)})
+    for event in (
+        records.OperationStarted(replace(create_plan(), steps=(PlanStep("role", "host"),)), 0),
+        records.MaintenanceStarted("host-0", "host", "switch"),
+        records.UpcomingNodes("host", ("host-1", "host-2", "host-3")),
+        records.UpcomingNodes("host", ("host-2", "host-3")),
+        records.MaintenanceEnded("host-0", "restored"),
+        records.MaintenanceStarted("host-1", "host", "switch"),
+    ):
+        selector.apply_event(event)
+
+    settings = selector.compute_settings(0)
+    assert [settings[f"guest-{index}"].from_peer for index in range(4)] == [True] * 3 + [False]
+
+
+def test_small_hosts_get_their_fast_probes_several_maintenances_ahead():
+    selector, hosts = ProbeSelector(0.01, seed=1), [f"host-{index}" for index in range(5)]
+    selector.update_guests({f"{host}/{index}": [host] for host in hosts for index in range(6)})
+    plan = replace(create_plan(), steps=(PlanStep("role", "host"),))
+    selector.apply_event(records.OperationStarted(plan, 0))
+    selector.apply_event(records.UpcomingNodes("host", tuple(hosts)))
+
+    settings = selector.compute_settings(0)
+    assert [settings[f"{host}/0"].from_peer for host in hosts] == [True] * 4 + [False]
+
+
 def test_reverted_host_has_fast_probes_until_its_unannounced_update():
     selector = ProbeSelector(0.01, seed=1)
     selector.update_guests({"a": ["host-0"], "b": ["host-1"]})
@@ -205,6 +243,7 @@ def test_reverted_host_has_fast_probes_until_its_unannounced_update():
 
 
 @pytest.mark.parametrize(("duration_s", "host_count"), [(0.04, 3), (0.07, 2), (0.2, 1)])
+@pytest.mark.usefixtures("dense_hosts")
 def test_peer_probes_begin_earlier_after_a_short_maintenance(duration_s, host_count):
     selector = ProbeSelector(0.01, seed=1, setup_s=0.1)
     selector.update_guests({f"guest-{index}": [f"host-{index}"] for index in range(4)})

@@ -26,6 +26,8 @@ LOOKAHEAD_INTERVAL_S = 0.05
 # shorter, these begin earlier, on as many lookahead hosts as can end in that time.
 LOCAL_SETUP_S, REMOTE_SETUP_S = 0.03, 0.25
 _RECENT_MAINTENANCE_COUNT = 8
+# They also begin on as many lookahead hosts as have this many guests, in case an observer is late.
+MAX_EARLY_GUEST_COUNT = 20
 # Guests of one host that are pinged more often than every 10 ms. All of them at 1 ms would saturate
 # the hypervisor's relay, and measure its queue instead of the handoff (journal/design/checker.md).
 FINE_SAMPLE_SIZE = 4
@@ -66,6 +68,7 @@ class ProbeSelector:
         self._finished_steps: set[str] = set()
         self._upcoming_hosts: list[str] = []
         self._starting_hosts: list[str] = []  # No longer upcoming, and not yet in maintenance.
+        self._returned_hosts: set[str] = set()  # Unchanged. A retry can start with no announcement.
         self._roles_in_maintenance: dict[str, str] = {}
         self._rebooting_nodes: set[str] = set()
         self._copied_hosts: set[str] = set()  # Ahead. A dropped copy outlasts its record.
@@ -104,7 +107,7 @@ class ProbeSelector:
                 self._plan, self._holding = plan, False
                 self._started_steps, self._finished_steps = set(), set()
                 self._waiting_nodes.clear()
-                self._starting_hosts = []
+                self._starting_hosts, self._returned_hosts = [], set()
                 for item in plan.nodes:
                     self._waiting_nodes[f"role:{item.role}"].add(item.name)
                 self._rebooting_nodes = {n.name for n in plan.nodes if n.strategy == "reboot"}
@@ -133,8 +136,10 @@ class ProbeSelector:
                 self._upcoming_hosts = [host for host in self._upcoming_hosts if host != node]
                 for guest_id in self._guests_by_host.get(node, ()):
                     self._recent_settings.pop(guest_id, None)
-                if result != "completed" and node in self._guests_by_host:  # It will be retried.
-                    self._upcoming_hosts.insert(0, node)
+                if result == "completed" or node in self._rebooting_nodes:
+                    self._returned_hosts.discard(node)
+                else:
+                    self._returned_hosts.add(node)
             case records.CopyAheadStarted(node=node):
                 self._copied_hosts.add(node)
             case records.MigrationStarted(move=move):
@@ -156,16 +161,19 @@ class ProbeSelector:
         if self._is_role_near("host"):
             waiting, limit = self._list_waiting_hosts(), self._get_host_limit()
             lookahead_hosts = waiting[limit : limit + LOOKAHEAD_HOST_COUNT]
-            next_hosts = [*self._starting_hosts, *waiting[:limit]]
+            next_hosts = [*self._starting_hosts, *self._returned_hosts, *waiting[:limit]]
             if self.feed_faults:
                 next_hosts += lookahead_hosts
             for host in lookahead_hosts:
                 guests = self._guests_by_host[host]
                 settings = dict.fromkeys(guests, self._lookahead_setting) | settings
             setup_host_count = int(self._setup_s / max(min(self._durations_s, default=1), 1e-3))
-            for host in lookahead_hosts[:setup_host_count]:
+            guest_count = 0
+            for index, host in enumerate(lookahead_hosts):
                 guests = self._guests_by_host[host] - self.coarse_ids
-                settings |= dict.fromkeys(guests, steady_setting)
+                guest_count += len(guests)
+                if index < setup_host_count or guest_count <= MAX_EARLY_GUEST_COUNT:
+                    settings |= dict.fromkeys(guests, steady_setting)
         if (
             self._is_role_near("network")
             or "network" in self._roles_in_maintenance.values()
