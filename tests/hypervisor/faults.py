@@ -6,7 +6,8 @@ import hitless_cloud.services.hypervisor.{module} as module
 original = module.{owner}.{method}
 def send_signal_once(*arguments, **keywords):
     if os.path.exists("{trigger}"):
-        os.unlink("{trigger}")
+        if not {is_repeated}:
+            os.unlink("{trigger}")
         os.kill(os.getpid(), signal.{signal_name})
     return original(*arguments, **keywords)
 module.{owner}.{method} = send_signal_once
@@ -45,11 +46,13 @@ def inject_kill_after_call(host, release, marker, call):
     host.replace_program(release, program)
 
 
-def inject_signal(host, release, target, signal_name):
+def inject_signal(host, release, target, signal_name, *, is_repeated=False):
     """Return a path. Once it exists, `release` signals itself on entering the method `target`."""
     trigger = host.directory / "trigger"
     module, owner, method = target.rsplit(".", 2)
     location = {"module": module, "owner": owner, "method": method, "release": release}
-    program = _PROGRAM.format(**location, trigger=trigger, signal_name=signal_name)
+    program = _PROGRAM.format(
+        **location, trigger=trigger, signal_name=signal_name, is_repeated=is_repeated
+    )
     host.replace_program(release, program)
     return trigger

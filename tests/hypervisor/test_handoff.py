@@ -22,8 +22,7 @@ async def test_upgrade_and_rollback_lose_nothing(host, specs):
             assert set((await host.get_guest_states()).values()) == {"running"}
 
 
-@pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
-@pytest.mark.parametrize(
+EACH_SUCCESSOR_STEP = pytest.mark.parametrize(
     "target",
     [
         "guests.GuestTable.add",  # Before the pause.
@@ -32,13 +31,28 @@ async def test_upgrade_and_rollback_lose_nothing(host, specs):
         "poller.Poller.dispatch_events",
     ],
 )
+
+
+@EACH_SUCCESSOR_STEP
+async def test_switch_succeeds_although_one_successor_stalls(host, specs, target):
+    (trigger := inject_signal(host, 2, target, "SIGSTOP")).touch()
+    async with run_checked_load(host, specs):
+        assert (await host.switch_release(2)).state == "succeeded"
+        assert not trigger.exists()
+
+
+@pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
+@EACH_SUCCESSOR_STEP
 async def test_predecessor_serves_after_its_successor_fails(host, specs, target, signal_name):
-    inject_signal(host, 2, target, signal_name).touch()
+    """One death fails the switch. A stall does if every successor has it."""
+    trigger = inject_signal(host, 2, target, signal_name, is_repeated=signal_name == "SIGSTOP")
+    trigger.touch()
     predecessor_pid = await host.get_hypervisor_pid()
     async with run_checked_load(host, specs):
         assert (await host.switch_release(2)).state == "failed"
         assert await host.get_hypervisor_pid() == predecessor_pid
         await host.start_guest(build_spec(9))
+        trigger.unlink(missing_ok=True)
         assert (await host.switch_release(2)).state == "succeeded"
 
 

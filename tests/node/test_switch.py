@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from hitless.node.supervision.supervisor import MAX_HANDOFF_ATTEMPT_COUNT
 from tests.support.postgres import find_free_port
 from tests.support.waiting import wait_until
 
@@ -154,6 +155,16 @@ async def test_successor_has_the_normal_priority_once_it_is_idle(node):
     processes = (await node.client.get_status(node.name)).processes
     nice_values = [os.getpriority(os.PRIO_PROCESS, process.pid) for process in processes]
     assert nice_values == [os.getpriority(os.PRIO_PROCESS, 0)] * 6
+
+
+@pytest.mark.parametrize(
+    ("defect", "expected_count"),
+    [("slow_import", MAX_HANDOFF_ATTEMPT_COUNT), ("exit_at_import", 1)],
+)
+async def test_only_a_late_successor_gets_further_attempts(node, defect, expected_count):
+    outcome = await node.switch_to(node.build_bundle("2", {"handed": defect}), "up")
+    assert outcome.state == "failed"
+    assert node.read_events().count("handed 2 register sole=False") == expected_count
 
 
 async def test_late_successor_does_not_adopt_the_state_twice(stopped_node):

@@ -15,6 +15,7 @@ class HandoffResult(NamedTuple):
     serving: bool  # Otherwise the owner must recover from the descriptor store.
     duration_ms: float
     detail: str
+    is_late: bool = False  # The predecessor keeps the state only because a deadline has passed.
 
 
 def _get_reply(future: asyncio.Future[Reply]) -> Reply:
@@ -48,8 +49,9 @@ async def hand_off(
     export_reply, import_reply = _get_reply(exported), _get_reply(imported)
     detail = f"predecessor: {export_reply.error or 'ok'}; successor: {import_reply.error or 'ok'}"
     if exported.done() and not predecessor.exited.is_set() and not import_reply.serving:
+        is_late = export_reply.error.startswith(TimeoutError.__name__) or not done
         await successor.kill()
-        return HandoffResult(predecessor, export_reply.serving, duration_ms, detail)
+        return HandoffResult(predecessor, export_reply.serving, duration_ms, detail, is_late)
     if import_reply.serving:  # It has the token, so the predecessor does no more I/O.
         predecessor.send_kill()
         return HandoffResult(successor, True, duration_ms, detail)

@@ -30,7 +30,13 @@ _WATCHDOG_PING_COUNT = 4
 _MAX_RESTART_DELAY_S = 5.0
 _READINESS_INTERVAL_S = 0.1
 _CLEANUP_WAIT_S = 2.0
+MAX_HANDOFF_ATTEMPT_COUNT = 3
+_HANDOFF_RETRY_DELAY_S = 0.5  # The predecessor serves meanwhile, so that no two pauses add up.
 _log = logging.getLogger(__name__)
+
+
+class _LateHandoffError(ServiceError):
+    """Neither process has failed, and the predecessor serves."""
 
 
 class Supervisor(Protocol):
@@ -218,6 +224,15 @@ class ProcessSupervisor:
             self._retirements.discard(successor.record.incarnation)  # It never registered.
 
     async def switch(self, release: StagedRelease) -> float | None:
+        for _ in range(MAX_HANDOFF_ATTEMPT_COUNT - 1):
+            try:
+                return await self._attempt_switch(release)
+            except _LateHandoffError as error:
+                _log.warning("%s of %s gets another successor: %s", self._name, release.name, error)
+                await asyncio.sleep(_HANDOFF_RETRY_DELAY_S)
+        return await self._attempt_switch(release)
+
+    async def _attempt_switch(self, release: StagedRelease) -> float | None:
         await self.prepare(release, is_prestart=False)
         if self.get_serving() is None:
             # A release that cannot start must not keep the lock from its own replacement.
@@ -302,7 +317,8 @@ class ProcessSupervisor:
             await self._start(result.owner, self.release)
         result.owner.phase = "serving"
         if result.owner is predecessor:
-            error = ServiceError(
+            error_type = _LateHandoffError if result.is_late else ServiceError
+            error = error_type(
                 f"handoff aborted after {result.duration_ms:.0f} ms; {result.detail}"
             )
             error.output = successor.locate_output()
