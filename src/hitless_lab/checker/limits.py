@@ -62,4 +62,5 @@ COLUMNS = {
     3: frozenset({"label_key", "label_value", "priority_number"}),
     4: frozenset({"label_key", "label_value", "priority_number"}),
     5: frozenset({"label_key", "label_value", "priority_number"}),
+    6: frozenset({"label_key", "label_value", "priority_number"}),
 }
