@@ -1,11 +1,15 @@
 """A node agent stores its header."""
 
+import asyncio
+import os
 from pathlib import Path
 
 import pytest
 
+from hitless.node.client import _CALL_TIMEOUTS_S
 from hitless.protocol.headers import FleetHeader, Header, NodeHeader, Position
-from hitless.protocol.node_api import NodeRefusedError, StaleEpochError
+from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError, StaleEpochError
+from hitless.protocol.readiness import ReadinessRequest
 
 
 def create_header(epoch, sequence):
@@ -35,3 +39,12 @@ async def test_unreadable_file_is_named(node, name):
     Path(node.config.state_directory, name).write_text('{"format_version": 9}')
     with pytest.raises(NodeRefusedError, match=f"{name} is unreadable"):
         await node.client.load_header(node.name)
+
+
+async def test_stalled_disk_times_out_and_delays_no_other_request(node, monkeypatch):
+    monkeypatch.setitem(_CALL_TIMEOUTS_S, "load_header", 0.1)
+    os.mkfifo(Path(node.config.state_directory, "header.json"))  # Its read never returns.
+    async with asyncio.timeout(60):
+        with pytest.raises(NodeUnreachableError, match="load_header"):
+            await node.client.load_header(node.name)
+        await node.client.check_readiness(node.name, ReadinessRequest(0, ()))

@@ -85,6 +85,8 @@ class NodeAgent:
         self._state = NodeState(Path(config.state_directory, "node-state.jsonl"))
         self._releases = ReleaseStore(config)
         self._headers = HeaderStore(config.state_directory)
+        # A header waits for no extraction of a bundle, and a read follows each earlier save.
+        self._header_executor = concurrent.futures.ThreadPoolExecutor(max_workers=1)
         self._upload = BundleUpload(config.state_directory)
         self._bundle_server = BundleServer(self._releases.read_range)
         self._services = ComponentManager(config, self._releases)
@@ -191,12 +193,14 @@ class NodeAgent:
                 await self._steps.cancel(request.step_id)
                 return self._observe_step(request.step_id)
             case "load_header":
-                return await asyncio.to_thread(
-                    self._headers.load_header, self._list_staged_digests()
+                return await asyncio.get_running_loop().run_in_executor(
+                    self._header_executor, self._headers.load_header, self._list_staged_digests()
                 )
             case "save_header":
                 header = msgspec.msgpack.decode(request.content, type=Header)
-                await asyncio.to_thread(self._headers.save_header, request.epoch, header)
+                await asyncio.get_running_loop().run_in_executor(
+                    self._header_executor, self._headers.save_header, request.epoch, header
+                )
                 return None
             case "upload":
                 chunk = msgspec.msgpack.decode(request.content, type=BundleChunk)

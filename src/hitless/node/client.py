@@ -33,6 +33,8 @@ REPLY_TIMEOUT_S = 4.0
 # A longer call lasts for as long as the node keeps answering pings; the manifest bounds its work.
 _PING_INTERVAL_S = 1.0
 _MAX_CALL_S = 86400.0
+# A node whose disk has stalled still answers pings.
+_CALL_TIMEOUTS_S = {"load_header": 10.0, "save_header": 30.0}
 _HEADER_DECODER = msgspec.msgpack.Decoder[Header | None](Header | None)
 _READ_METHODS = ("get_status", "check_readiness", "get_installation")
 
@@ -225,7 +227,8 @@ class NodeClient:
         timer = asyncio.get_running_loop().call_later(_PING_INTERVAL_S, start_watcher)
         try:
             body = msgspec.msgpack.encode(request)
-            return await peer.call(method, body, version=NODE_API_VERSION, timeout_s=_MAX_CALL_S)
+            timeout_s = _CALL_TIMEOUTS_S.get(method, _MAX_CALL_S)
+            return await peer.call(method, body, version=NODE_API_VERSION, timeout_s=timeout_s)
         finally:
             timer.cancel()
             if watcher:

@@ -389,7 +389,7 @@ class FleetRegistered(_Tagged, frozen=True):
 class JournalOutdated(_Tagged, frozen=True):
     """The header of `node` reflects lost entries. The next leader records JournalRestored."""
 
-    node: str
+    node: str  # Or "cloud", whose version contradicts the journal.
 
 
 class FleetRecovered(_Tagged, frozen=True):

@@ -302,6 +302,11 @@ class JournalState:
     # While hitless itself is upgraded: the newest journal format that its previous version reads.
     max_format_version: int | None = None
 
+    @property
+    def is_recovered(self) -> bool:
+        """Whether the journal has been compared with the headers since its creation or restore."""
+        return bool(self.recovery.fleet_id) and not self.is_restored
+
     def is_format_limited(self) -> bool:
         """Whether the records of format version 4 are excluded."""
         return self.max_format_version is not None and self.max_format_version < 4

@@ -196,6 +196,7 @@ class Orchestrator:
         comment: str = "",
         observed: Observed | None = None,
     ) -> None:
+        await self.recovery.require_recovery_complete()
         async with self._run_command():
             policy = inherit_protections(policy, self.state.get_unfinished_operation())
             started = get_successor(self.state, observed)
@@ -203,7 +204,6 @@ class Orchestrator:
                 require_same_ticket(started, ticket)
                 return
             require_operation(self.state, observed)
-            await self.recovery.require_recovery_complete()
             operation = self.state.get_unfinished_operation()
             if operation and not operation.is_rollback and operation.newer_release == release:
                 await self._plans.get_upgrade(release)
@@ -365,6 +365,8 @@ class Orchestrator:
     def _get_operation(self, verb: str) -> Operation:
         if operation := self.state.get_unfinished_operation():
             return operation
+        if blocker := self.recovery.get_blocker():
+            raise RefusedError(f"cannot {verb}: the journal {blocker.detail}")
         if self.state.operation and self.state.operation.result == "finalized":
             release = self.state.operation.plan.target_release
             raise RefusedError(f"cannot {verb}: the upgrade to release {release} is finalized")

@@ -44,6 +44,9 @@ async def plan_job(
     node, is_registered = await find_node(environment, name)
     if request.kind == "drain":
         return DrainTarget(node.role, node.rack)
+    if environment.recorder.state.is_restored:
+        detail = f"is restored, so {name} cannot change until the recovery ends"
+        raise BlockedError(Blocker("journal_restored", "journal", detail))
     if request.kind == "update":
         return await _plan_update(environment, node, is_registered, is_manual=request.is_manual)
     if request.kind == "switch":

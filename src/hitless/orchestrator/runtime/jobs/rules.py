@@ -30,9 +30,7 @@ def find_older_releases(state: JournalState, bundles: Mapping[str, Bundle], floo
 def find_outdated_releases(
     state: JournalState, bundles: Mapping[str, Bundle], floor: str
 ) -> set[str]:
-    """A release that a restored journal has rolled back may have been applied again since."""
-    rolled_back = () if state.is_restored else state.rolled_back_releases
-    return find_older_releases(state, bundles, floor).union(rolled_back) - {floor}
+    return (find_older_releases(state, bundles, floor) | state.rolled_back_releases) - {floor}
 
 
 def select_later_members(

@@ -40,6 +40,8 @@ class NodeScanner:
     async def find_outdated_nodes(self, removed_nodes: frozenset[str]) -> list[str]:
         """Also ends the idle successors that an operation has left behind."""
         environment, state, bundles = self._environment, self._state, self._environment.bundles
+        if not state.is_recovered:
+            return []
         floor = (await environment.driver.get_version()).floor
         if not rules.find_outdated_releases(state, bundles, floor):
             return []
@@ -50,7 +52,7 @@ class NodeScanner:
             is_registered = name not in removed_nodes
             if rules.needs_update(state, bundles, floor, status, is_registered=is_registered):
                 return True
-            is_settled = not (state.get_unfinished_operation() or state.is_restored)
+            is_settled = not state.get_unfinished_operation()
             if is_settled and has_other_successors(status, floor):
                 await call_with_retry(lambda: environment.nodes.discard_successors(name), name, 0)
             if rules.find_digest_mismatch(state, status):

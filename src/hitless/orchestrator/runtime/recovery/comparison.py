@@ -7,7 +7,13 @@ from collections.abc import Collection, Mapping
 from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model.headers import build_fleet_header
 from hitless.orchestrator.model.state import JournalState
-from hitless.protocol.headers import HEADER_FILE_NAME, FleetHeader, Header, Position
+from hitless.protocol.headers import (
+    HEADER_FILE_NAME,
+    FleetHeader,
+    Header,
+    OperationHeader,
+    Position,
+)
 from hitless.protocol.installation import is_hitless_release
 
 _MAX_WITNESS_COUNT = 5
@@ -124,12 +130,14 @@ def _choose_fleet_id(
 
 
 def check_releases(
-    state: JournalState, finding: Finding, contracted: str, running: Collection[str]
+    state: JournalState,
+    finding: Finding,
+    operation: OperationHeader | None,
+    contracted: str,
+    running: Collection[str],
 ) -> None:
-    """Raise DisagreementError unless `finding` explains the releases that the members run."""
-    operation, expected = finding.fleet.operation, {contracted}
-    if operation and not operation.is_finished:
-        expected.update(operation.list_new_releases())
+    """Raise DisagreementError unless `operation` explains the releases that the members run."""
+    expected = {contracted, *(operation.list_new_releases() if operation else ())}
     is_unexplained = state.is_restored and not finding.headers
     unknown = set(running) - expected - finding.fleet.releases.keys()
     if (running and expected.isdisjoint(running)) or (is_unexplained and unknown):

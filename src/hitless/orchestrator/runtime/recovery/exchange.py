@@ -66,7 +66,7 @@ class HeaderExchange:
     @property
     def is_writable(self) -> bool:
         """Until a recovery has ended, the headers may know more than the journal."""
-        return bool(self._state.recovery.fleet_id) and not self._state.is_restored
+        return self._state.is_recovered
 
     async def run(self) -> None:
         """Keep the headers current until cancelled. Raises StaleEpochError."""

@@ -4,13 +4,13 @@ import functools
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
-from hitless.orchestrator.driver import Driver, Move
+from hitless.orchestrator.driver import CloudVersion, Driver, Move
 from hitless.orchestrator.runtime.recovery.exchange import HeaderExchange
 from hitless.placement.model import Host
 from hitless.protocol.node_api import NodeApi
 
 T = TypeVar("T")
-_NODE_STEPS = ("switch", "replace_bundle", "run_reboot_action", "reboot")
+_NODE_STEPS = ("switch", "replace_bundle", "run_reboot_action", "reboot", "run_command")
 _FLEET_STEPS = ("set_cap", "commit_contract", "advance_schema_step", "undo_schema_step")
 PrepareEffect = Callable[[str | None], Awaitable[None]]  # Takes the affected node, if there is one.
 
@@ -32,8 +32,13 @@ class GuardedNodes:
 
 class GuardedDriver:
     def __init__(
-        self, driver: Driver, prepare_effect: PrepareEffect, exchange: HeaderExchange
+        self,
+        driver: Driver,
+        prepare_effect: PrepareEffect,
+        get_version: Callable[[], Awaitable[CloudVersion]],
+        exchange: HeaderExchange,
     ) -> None:
+        self.get_version = get_version
         self._driver = driver
         self._prepare_effect = prepare_effect
         self._exchange = exchange

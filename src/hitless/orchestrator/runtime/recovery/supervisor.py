@@ -6,7 +6,9 @@ import logging
 import uuid
 from typing import cast
 
-from hitless.orchestrator.driver import BlockedError, Blocker, Driver
+from msgspec.structs import replace
+
+from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import FLEET_ID_FORMAT_VERSION
@@ -23,8 +25,11 @@ from hitless.protocol.headers import Header, SchemaRun
 from hitless.protocol.node_api import NodeApi, StaleEpochError, UnknownMethodError
 from hitless.rpc.tasks import wait_for_event
 
-# The first status should show a lost operation, but a slow cloud must not delay a takeover.
-_START_TIMEOUT_S = 1.0
+# The first status should show a lost operation. Only a restored or empty journal waits for this.
+_START_TIMEOUT_S = 15.0
+_COMPARING = Blocker(
+    "journal_restored", "journal", "is being compared with the cloud and the nodes' headers"
+)
 _log = logging.getLogger(__name__)
 
 
@@ -49,7 +54,10 @@ class Recovery:
         self._has_tried = asyncio.Event()
 
     def guard_driver(self) -> Driver:
-        return cast(Driver, GuardedDriver(self._driver, self._prepare_effect, self._exchange))
+        guarded = GuardedDriver(
+            self._driver, self._prepare_effect, self._get_confirmed_version, self._exchange
+        )
+        return cast(Driver, guarded)
 
     def guard_nodes(self, nodes: NodeApi) -> NodeApi:
         return cast(NodeApi, GuardedNodes(nodes, self._prepare_effect))
@@ -111,12 +119,24 @@ class Recovery:
                     raise
                 raise BlockedError(blocker) from None
 
+    def get_blocker(self, version: CloudVersion | None = None) -> Blocker | None:
+        """Return why the journal's state is unconfirmed. `version` is the cloud's."""
+        state = self._state
+        if state.is_restored or state.recovery.is_outdated:
+            return self._blocker or _COMPARING
+        if state.get_unfinished_operation():
+            return None  # It reports the blockers of its effects itself.
+        if version and operations.has_version_conflict(state, version):
+            return _COMPARING
+        return self._blocker
+
     def add_to_status(self, status: Status) -> Status:
-        if self._blocker is None or self._state.get_unfinished_operation():
+        if (blocker := self.get_blocker(status.version)) is None:
             return status
-        blockers = (*describe_blockers([self._blocker], is_pause=False), *status.blockers)
+        blockers = (*describe_blockers([blocker], is_pause=False), *status.blockers)
         fields = (status.sequence, status.epoch, status.time, status.version, blockers)
-        return Status("paused", *fields, next_command="hitless release list")
+        paused = Status("paused", *fields, next_command="hitless release list")
+        return replace(paused, operation_id=status.operation_id)
 
     @property
     def is_writable(self) -> bool:
@@ -132,15 +152,32 @@ class Recovery:
         await self._exchange.publish()
 
     async def _prepare_effect(self, node: str | None) -> None:
-        """A job repairs one node towards the cloud's release, so it need not wait."""
-        if not self._exchange.is_writable and (operation := self._state.get_unfinished_operation()):
+        """No step and no job changes the cloud or a node before the recovery has ended."""
+        if not self._exchange.is_writable:
             # A paused operation only finishes its steps, while servers may be replaced by hand.
-            await self.require_recovery_complete(is_optional=operation.pause is not None)
+            operation = self._state.get_unfinished_operation()
+            await self.require_recovery_complete(
+                is_optional=not operation or operation.pause is not None
+            )
         if self._exchange.is_writable:
             if self._state.get_unfinished_operation() or node is None:
                 await self._exchange.publish()
             if node:
                 await self._exchange.save_header(node)
+
+    async def _get_confirmed_version(self) -> CloudVersion:
+        """Raises StaleEpochError if the version contradicts the journal, which is then recovered.
+
+        Every decision takes the version from here, so none follows a restore of the cloud alone.
+        """
+        while True:
+            expected = operations.derive_expected_version(self._state)
+            version = await self._driver.get_version()
+            if not operations.has_version_conflict(self._state, version):
+                return version
+            if expected == operations.derive_expected_version(self._state):
+                await self._recorder.record(records.JournalOutdated("cloud"))
+                raise StaleEpochError(f"the cloud has {version}, which contradicts the journal")
 
     async def _read_headers(self) -> Finding:
         async def load_header(node: str) -> Header | None:
@@ -187,12 +224,16 @@ class Recovery:
             )
         await self._restore_cordons(finding)
         version = await driver.get_version()
+        operation = finding.fleet.operation
+        if state.is_restored:
+            operation = operations.select_operation(state, finding.fleet, version)
         if state.is_restored or not state.cloud_release:
             running = {item.release for item in await driver.list_members() if item.reachable}
-            comparison.check_releases(state, finding, version.contracted, running)
+            comparison.check_releases(state, finding, operation, version.contracted, running)
         if state.is_restored:
+            operations.check_version(finding.fleet, operation, version)
             attempt = adoption.Adoption(self._environment, self._bundles, finding)
-            if operation := operations.select_operation(state, finding.fleet, version):
+            if operation:
                 elapsed_s = asyncio.get_running_loop().time() - self._started_s
                 await attempt.adopt_operation(operation, version, elapsed_s)
             else:
