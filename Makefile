@@ -73,7 +73,7 @@ test-timed:
 	$(RUN_LABS) -m "timed and lab and not chaos" --max-serial-minutes 28 \
 		-n $$(( $(CPU_COUNT) >= 24 ? $(CPU_COUNT) / 8 - 1 : 1 ))
 
-# From hitless 0.2.1, which it takes from Git history. `make test` includes these tests.
+# From hitless 0.3.0 and 0.2.1, which it takes from Git history. `make test` includes these tests.
 test-upgrade: setup
 	$(BIN)/pytest -q tests/upgrade
 

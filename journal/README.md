@@ -20,6 +20,7 @@ the time goes [in version 0.3.0](measurements/time-table-5.md) and [in a region'
 - [One function decides](design/decisions.md)
 - [The executor: one recovery path](design/executor.md)
 - [Journal format 3 and snapshots](design/journal-format-3.md)
+- [Journal format 4 and the cloud's release 6](design/journal-format-4.md)
 - [Recovery from headers on the nodes](design/recovery.md)
 - [Leader election](design/leader-election.md)
 - [Preconditions, causes and a restored journal](design/preflight.md)

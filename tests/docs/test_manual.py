@@ -40,7 +40,7 @@ def test_each_option_of_apply_is_on_the_cli_page():
 
 
 def test_only_the_changelog_names_earlier_versions():
-    pattern = re.compile(r"(?<![\w.-])0\.[12]\.\d(?!\.?\d)")
+    pattern = re.compile(r"(?<![\w.-])0\.[123]\.\d(?!\.?\d)")
     assert [page.name for page in PAGES if pattern.search(read_prose(page))] == []
 
 
