@@ -4,6 +4,7 @@ import pytest
 from hitless.rpc import tasks
 from tests.support.postgres import database_config, postgres_server  # noqa: F401
 from tests.support.stall_free_clock import stall_free_clock  # noqa: F401
+from tests.support.timed_tests import is_timed
 
 # Property tests use the same examples in every run, and have no limits in real time.
 hypothesis.settings.register_profile(
@@ -15,32 +16,8 @@ hypothesis.settings.register_profile(
 )
 hypothesis.settings.load_profile("deterministic")
 
-# These check guests' pauses or other limits in milliseconds.
-TIMED_TESTS = (
-    "tests/agents/test_many_rules.py",
-    "tests/agents/test_network.py",
-    "tests/checker/test_bulk.py",
-    "tests/hypervisor/test_handoff.py",
-    "tests/lab/test_canaries.py::test_defect",
-    "tests/lab/test_copy_ahead.py",
-    "tests/lab/test_database_faults.py",
-    "tests/lab/test_machines.py::test_control_does_not_share",
-    "tests/lab/test_migration_capture.py",
-    "tests/lab/test_named_releases.py",
-    "tests/lab/test_overload.py",
-    "tests/lab/test_own_bundles.py",
-    "tests/lab/test_rebalance.py",
-    "tests/lab/test_roll_forward.py",
-    "tests/lab/test_runs.py",
-    "tests/migration/",
-    "tests/upgrade/test_released_cloud.py",
-    "tests/node/",  # Nearly each switches a service by a handoff, which has 80 ms.
-    "tests/orchestrator/test_parts.py",
-    "tests/upgrade/test_released_guests.py",
-    "tests/upgrade/test_released_hypervisor.py",
-    "tests/upgrade/test_released_sockets.py",
-    "tests/upgrade/test_self_upgrade.py",
-)
+# Their other tests, which call no timed function, measure sockets and processes in real time.
+TIMED_DIRECTORIES = ("tests/migration/", "tests/node/")
 # These labs take over 90 s, so they start first, or one worker would run alone at the end.
 LONG_TESTS = (
     "tests/cli/test_operator.py",
@@ -55,7 +32,7 @@ LONG_TESTS = (
 
 
 def pytest_itemcollected(item):
-    if item.nodeid.startswith(TIMED_TESTS):
+    if item.nodeid.startswith(TIMED_DIRECTORIES) or is_timed(item):
         item.add_marker(pytest.mark.timed)
     if item.get_closest_marker("qemu") and "qemu" not in item.config.getoption("markexpr"):
         item.add_marker(pytest.mark.skip(reason="run `make test-qemu`"))

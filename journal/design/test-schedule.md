@@ -57,3 +57,8 @@ shortage. [Runs with injected stalls](../measurements/stalled-tests-labs.md) sho
 | `e6acf9e0`, with the labs after the other tests | 23.8 | One [race in a fixture](../measurements/flaky-tests.md#a-tests-proxy-that-outlived-its-standby) failed two tests. The four phases took 3.8, 6.3, 4.5 and 9.0 minutes, with no shortage. |
 
 Two suites at once first shared their ports, since each worker's block followed from its index. That failed a test outside CI. A process now claims its block.
+
+## Which tests are timed
+
+A list of paths decided that, and missed limits inside the product. `tests/support/timed_tests.py` now follows the calls of a test and
+its fixtures to the six functions that have such a limit. That added 25 tests, most of them switches of systemd units, and dropped none: a test with a limit of its own has the mark in its file.

@@ -208,3 +208,17 @@ No seed or workload of a fault test changed, and no test is retried or skipped.
 | `e15956a6` | After a killed node agent, a service that exits in a successful switch must restart within that maintenance to count as restarted. | Read by another model. A restart within it, or after a kill of the service, is still reported as V3. |
 | `b6f2c713` | The slow link's proxy closes its other side after a reset. | **As strict.** It changes only the teardown. |
 | The [adapted scripts](earlier-bugs-check.md#adapted-scripts) | They wait for their set-up, or use today's versions and files. | **As strict**, by their differences from the originals. `reused-bundle-name` now ends its trigger at the refusal, whose text it requires. |
+
+# Checks that could not fail, and eased ones
+
+| Check | Before | Now |
+|---|---|---|
+| `test_guide`: no service uses the previous installation | It searched for a version that the test no longer installs. | It searches for the two that it does. |
+| `test_packet_path.py`: the hypervisor relays | Any error, or a late reply, passed. | The same connection attempt has to wait while the hypervisor is stopped, and to be refused afterwards. |
+| `run_checked_load` | A reply after seconds counted. | One after G5's 1 s fails. |
+| `test_first_machine_injects_host_faults_on_the_others` | It ignored the verdict. | It allows no finding about data. |
+| `test_later_listings_fetch_only_the_changed_servers` | A slow machine waived an assertion. | The caches do not expire in it, and it always asserts. |
+| G7's work under `slow_host` | Not checked. | Only the time that the fault withholds is excused. |
+| `test_random_failures.py` | An undo was tried up to 40 times. | It is sent once, when its host is up. |
+| `test_response_quota.py` | No test ran the changelog's SQL after an old dump. | This one does. |
+| `test_control_does_not_share_a_stall_of_250_ms_in_a_handoff` | Its scans of `/proc` could miss the handoff. It also took a finding that named the guest as a prober for the guest's own. | The stops begin before the upgrade, and it matches the finding's subject. |

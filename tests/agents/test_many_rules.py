@@ -15,6 +15,8 @@ from hitless_lab.probes.firewall import parse_listing
 from tests.agents.overlay import ALLOW_ECHO, DENIED_PORT, EVERY_RELEASE, assert_no_loss
 from tests.support.waiting import block_until
 
+pytestmark = pytest.mark.timed  # They limit the delay of a change, and of the replies.
+
 RULE_COUNT = 2000
 
 

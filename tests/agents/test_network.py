@@ -32,6 +32,8 @@ from tests.agents.overlay import (
 from tests.agents.support import Conductor
 from tests.support.waiting import block_until
 
+pytestmark = pytest.mark.timed  # They limit the delay of replies.
+
 ALLOW_DENIED_PORT = (SecurityRule("udp", DENIED_PORT, DENIED_PORT, "0.0.0.0/0"),)
 
 

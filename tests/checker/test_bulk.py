@@ -17,6 +17,8 @@ from hitless_lab.report import StolenPeriod, format_report
 from hitless_lab.scenario import Expected, convert_scenario
 from tests.checker.histories import create_history, edit_pings, pause_guest
 
+pytestmark = pytest.mark.timed  # They compare measured rates.
+
 TRAFFIC = {"tcp_mbit_per_s": 20, "udp_packets_per_s": 2000, "udp_echo": True, "disk_mib_per_s": 8}
 SCENARIO = {
     "fleet": {

@@ -14,6 +14,8 @@ from hitless_lab.probes.control import ControlProber
 from hitless_lab.probes.worker import Worker
 from hitless_lab.report import format_report
 from hitless_lab.scenario import convert_scenario
+from hitless_lab.scenario_faults import Fault as ScenarioFault
+from hitless_lab.scenario_faults import Trigger
 from tests.checker.histories import (
     SCENARIO,
     add_call,
@@ -23,6 +25,7 @@ from tests.checker.histories import (
     get_evidence,
     pause_guest,
 )
+from tests.checker.test_checks import throttle_guest
 from tests.support.lab import describe_scenario
 from tests.support.waiting import wait_until
 
@@ -107,6 +110,18 @@ def test_slow_host_or_failing_migration_excuses_no_pause(action):
     pause_guest(history, 15.3, 0.25)
     pause_guest(history, 25, 0.6, "b")
     assert [item.promise for item in build_report(history).violations] == ["G4", "G7"]
+
+
+@pytest.mark.parametrize(("speed_ratio", "expected_promises"), [(0.3, []), (0.95, ["G7"])])
+def test_slow_host_excuses_only_the_work_that_it_withholds(speed_ratio, expected_promises):
+    history = create_history()
+    planned = ScenarioFault(
+        "slow", Trigger("upgrade_started"), "slow_host", speed_ratio=speed_ratio
+    )
+    history.run.scenario = replace(history.run.scenario, faults=(planned,))
+    history.faults.append(Fault("slow", "slow_host", ["host-0", "host-1"], "", 6))
+    throttle_guest(history)
+    assert [item.promise for item in build_report(history).violations] == expected_promises
 
 
 async def test_control_records_its_own_stall_on_every_cpu(tmp_path):

@@ -2,15 +2,18 @@
 
 import asyncio
 import uuid
+from importlib.resources import files
 
 import pytest
 
+from hitless_cloud import releases
 from hitless_cloud.services import limits
 from hitless_cloud.services.api import response_quota
 from tests.control.test_api import get_error
 from tests.support.control_plane import get_tenant_token
 from tests.support.waiting import wait_until
 
+CONTROL_TABLES_PATH = files(releases) / "v5/schema/expand_control_tables.sql"
 KEY = {"Idempotency-Key": "first"}
 ROW_COUNT_SQL = "SELECT count(*) FROM idempotency_keys"
 
@@ -69,11 +72,16 @@ async def test_quota_returns_with_time(manual_synchronization, cloud, clock_step
     assert statuses == [429, 429, 200]
 
 
-async def test_refusals_count(manual_synchronization, cloud, monkeypatch):
+async def test_refusals_count_and_survive_the_restore_of_an_older_dump(
+    manual_synchronization, cloud, monkeypatch
+):
     monkeypatch.setattr(response_quota, "BURST_BYTES", response_quota.ROW_OVERHEAD_BYTES)
     monkeypatch.setattr(response_quota, "BYTES_PER_S", 0)
+    await cloud.database.execute("DROP TABLE response_usage")
     assert (await cloud.client.delete(f"/v1/volumes/{uuid.uuid4()}")).status_code == 404
 
+    async with cloud.database.transaction() as connection:  # The changelog's step.
+        await connection.execute(CONTROL_TABLES_PATH.read_text())
     await cloud.api._quota.synchronize_usage()
 
     assert cloud.api._quota.is_exhausted("alice")

@@ -354,7 +354,7 @@ def test_guide_leads_to_an_upgrade_and_no_daemon_takes_a_guest_down(machines, tm
     sent, received = map(int, re.findall(r"\d+", output)[:2])
     assert received >= sent - 1 > 100  # SIGINT may precede the last reply.
     # After a cloud upgrade, no service on a host uses the previous installation.
-    assert machines["host-0"].try_script("pgrep -f '/opt/hitless/0[.]2'").stdout == ""
+    assert machines["host-0"].try_script("pgrep -f '/opt/hitless/0[.]4[.]'").stdout == ""
     kill_node_agent_and_hypervisor(machines, address)
     operator.wait_until_succeeds(f"{CLIENT} node check host-0")
     operator.run_script(f"{CLIENT} host drain host-0; ping -c 1 {address}")

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import time
 import types
 import uuid
 
@@ -446,17 +445,17 @@ async def test_unpin_returns_after_each_group_of_hosts(agents, driver):
     assert agents.unpinned == list(HOSTS)
 
 
-async def test_later_listings_fetch_only_the_changed_servers(nova, new_driver):
+async def test_later_listings_fetch_only_the_changed_servers(nova, new_driver, monkeypatch):
+    for name in ("MAX_IDLE_S", "MAX_AGE_S"):
+        monkeypatch.setattr(cache_expiry, name, 600)
     servers = [nova.add_server(host) for host in HOSTS * 5]
-    loaded_after = time.monotonic()
     await new_driver.list_hosts({})
     nova.listed_server_count, nova.requests = 0, []
     servers[0].status = "SUSPENDED"
     guests = (await new_driver.list_hosts({}))["a"].guests
     assert [guest.guest_id for guest in guests if not guest.migratable] == [servers[0].id]
     assert nova.listed_server_count == 3  # The latest change twice, and the one before it.
-    may_have_expired = time.monotonic() - loaded_after > cache_expiry.MAX_IDLE_S
-    assert may_have_expired or REFRESH_REQUESTS.isdisjoint(nova.requests)
+    assert REFRESH_REQUESTS.isdisjoint(nova.requests)
 
 
 async def test_stopped_server_moves_cold_and_stays_stopped(nova, driver):

@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import errno
 import os
+import select
 import signal
 import socket
 import struct
 import time
 from pathlib import Path
 
+from hitless_lab.checker.limits import PING_TIMEOUT_S
 from tests.hypervisor.host import GUEST_PORT
 from tests.support.waiting import wait_until
 
@@ -71,6 +74,21 @@ async def is_forwarded_by_kernel(host, address):
     finally:
         os.kill(pid, signal.SIGCONT)
     raise AssertionError(f"port {CLOSED_PORT} is open")
+
+
+async def assert_relayed_by_hypervisor(host, address):
+    """A connection attempt waits while the hypervisor is stopped, and is refused afterwards."""
+    pid = await host.get_hypervisor_pid()
+    with socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK) as client:
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            await wait_until(lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
+            assert client.connect_ex((address, CLOSED_PORT)) == errno.EINPROGRESS
+            assert select.select([], [client], [], 0.3)[1] == []
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        error = await wait_until(lambda: client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+        assert error == errno.ECONNREFUSED
 
 
 async def check_forwarding_without_hypervisor(host, address, duration_s):
@@ -136,6 +154,7 @@ async def run_checked_load(host, specs):
         stopped.set()
     assert await pinger.finish() == 0
     assert pinger.sent_count > 0
+    assert max(round_trip_s for _, round_trip_s in pinger.samples.values()) <= PING_TIMEOUT_S
     assert pinger.duplicate_count == 0
     current_pids = host.find_guest_pids()
     assert all(current_pids[spec.guest_id] == pids[spec.guest_id] for spec in specs)

@@ -26,6 +26,7 @@ from tests.hypervisor.faults import inject_signal
 from tests.hypervisor.host import HOST_ADDRESS, build_spec
 from tests.hypervisor.load import (
     SO_RCVBUFFORCE,
+    assert_relayed_by_hypervisor,
     check_forwarding_without_hypervisor,
     is_forwarded_by_kernel,
     run_checked_load,
@@ -206,7 +207,7 @@ async def test_hypervisor_without_ebpf_relays(host, specs):
     host.replace_program(2, NO_BPF_PROGRAM)
     async with run_checked_load(host, specs[:2]):
         assert (await host.switch_release(2)).state == "succeeded"
-        assert not await is_forwarded_by_kernel(host, specs[0].address)
+        await assert_relayed_by_hypervisor(host, specs[0].address)
         await host.start_guest(build_spec(9))
         assert (await host.switch_release(1)).state == "succeeded"
         await wait_until(lambda: is_forwarded_by_kernel(host, build_spec(9).address))
@@ -220,7 +221,7 @@ async def test_recovery_without_ebpf_closes_the_gates(host, specs):
         assert (await host.switch_release(release)).state == "succeeded"
     await wait_until(lambda: is_forwarded_by_kernel(host, specs[0].address))
     assert (await host.switch_release(2)).state == "succeeded"
-    assert not await is_forwarded_by_kernel(host, specs[0].address)
+    await assert_relayed_by_hypervisor(host, specs[0].address)
 
 
 def test_reopened_spool_has_the_same_packets(tmp_path):

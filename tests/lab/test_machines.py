@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +17,7 @@ from hitless_lab.launcher.control import get_supervisor_pid
 from hitless_lab.processes import list_processes
 from hitless_lab.report import load_report
 from tests.support.lab import LAB_COMMAND, SCENARIO_DIRECTORY, run_lab_command, write_scenario
+from tests.support.waiting import block_until
 
 ADDRESSES = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
 UNRELIABLE_HOSTS = SCENARIO_DIRECTORY / "unreliable-hosts.toml"
@@ -114,7 +116,7 @@ def test_first_machine_injects_host_faults_on_the_others(tmp_path, machine_prefi
         options += ("--credentials", tmp_path / "credentials", "--directory", directories[index])
         if index:
             run_lab_command("up", scenario, *options, prefix=machine_prefixes[index])
-        else:  # The subject is the faults' effect, not the verdict, which needs idle CPUs.
+        else:  # The subject is the faults' effect, not the limits on time, which need idle CPUs.
             command = (*LAB_COMMAND, "run", scenario, *options, "--report", report_path)
             subprocess.run([*machine_prefixes[0], *map(str, command)], check=False)
 
@@ -128,6 +130,7 @@ def test_first_machine_injects_host_faults_on_the_others(tmp_path, machine_prefi
             run_lab_command("down", "--directory", directory)
     report = json.loads(report_path.read_text())
     assert report["final_state"] == "finalized"
+    assert "data" not in report["violation_counts"], report["violations"]
     assert [fault["fired"] for fault in report["faults"]] == [True] * 3
     assert "migration_finished state=aborted" in logs
     times = [[json.loads(line)["time"] for line in log.splitlines()] for log in boot_logs]
@@ -136,6 +139,7 @@ def test_first_machine_injects_host_faults_on_the_others(tmp_path, machine_prefi
 
 
 @pytest.mark.lab
+@pytest.mark.timed
 def test_control_does_not_share_a_stall_of_250_ms_in_a_handoff(tmp_path, machine_prefixes):
     """Machine 1 probes the guests, and machine 2 has the cloud."""
     fleet = {"control_node_count": 1, "network_node_count": 1, "storage_node_count": 2}
@@ -156,30 +160,32 @@ def test_control_does_not_share_a_stall_of_250_ms_in_a_handoff(tmp_path, machine
             expected_code=0 if index else 1,
         )
 
-    def list_hypervisors(release):
+    def find_guest_and_hypervisor():
+        guest_ids = {item.guest_id for item in load_description(directories[0]).guests}
         processes = list_processes(load_description(directories[2]), "host-1")
-        return [p for p in processes if (p.component, p.release) == ("hypervisor", release)]
+        guests = [item for item in processes if item.guest_id in guest_ids]
+        hypervisors = [p for p in processes if (p.component, p.release) == ("hypervisor", "1")]
+        return guests and hypervisors and (guests[0], hypervisors[0])
 
     try:
         with concurrent.futures.ThreadPoolExecutor(3) as executor:
             run, *others = (executor.submit(start_machine, index) for index in range(3))
             for future in others:
                 future.result()
-            while not (run.done() or list_hypervisors("2")):
-                time.sleep(0.02)
-            guest_ids = {item.guest_id for item in load_description(directories[0]).guests}
-            processes = list_processes(load_description(directories[2]), "host-1")
-            guest = next(item for item in processes if item.guest_id in guest_ids)
-            while not run.done() and list_hypervisors("1"):
+            # The stops begin before the upgrade, so that no scan of /proc races with the handoff.
+            guest, hypervisor = block_until(find_guest_and_hypervisor, 120)
+            while not run.done() and Path(f"/proc/{hypervisor.pid}").exists():
                 os.kill(guest.pid, signal.SIGSTOP)
                 time.sleep(0.25)
                 os.kill(guest.pid, signal.SIGCONT)
+                time.sleep(0.01)  # Shorter than a maintenance.
     finally:
         for directory in directories:
             run_lab_command("down", "--directory", directory)
     report = load_report(report_path)
     assert report.result == "fail", report
-    kinds = [v.kind for v in report.violations if v.promise == "G4" and guest.guest_id in v.detail]
+    subject = f"guest {guest.guest_id} on "  # Another finding may name it as the prober.
+    kinds = [v.kind for v in report.violations if v.promise == "G4" and subject in v.detail]
     assert kinds == ["timing"], report
     assert "data" not in report.violation_counts
     assert report.probe_counts["read_storage_requests"] and report.control.sent_count

@@ -53,6 +53,7 @@ async def send_burst(lab, count):
 
 
 @pytest.mark.lab
+@pytest.mark.timed
 async def test_only_a_long_queue_causes_refusals(tmp_path, monkeypatch):
     monkeypatch.setattr(proxy, "OVERLOAD_QUEUE_LENGTH", QUEUE_LENGTH)
     scenario = load_scenario(write_scenario(tmp_path, "smoke", fleet={"control_node_count": 1}))

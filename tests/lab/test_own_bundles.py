@@ -34,6 +34,7 @@ def create_authority(tmp_path, monkeypatch):
 
 
 @pytest.mark.lab
+@pytest.mark.timed
 def test_edited_bundle_runs_without_its_own_reboot_commands(tmp_path):
     command = ["touch", str(tmp_path / "site-command")]
     reboot = dict.fromkeys(("install", "reboot", "verify", "undo"), command)

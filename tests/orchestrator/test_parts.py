@@ -17,6 +17,8 @@ from hitless.orchestrator.runtime.core import Orchestrator
 from tests.node.conftest import NodeHarness
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.timed  # The node agents' handoffs have 80 ms.
+
 ACTOR = "alice"
 NODES = ("node-0", "node-1")
 ORDER = ("handed", "passed", "restarted")  # The components of the node harness.

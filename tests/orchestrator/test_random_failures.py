@@ -1,15 +1,13 @@
 """Failed checks, harm, commands and takeovers in any order leave no host unchecked or withdrawn."""
 
 import asyncio
-import contextlib
 import functools
 import random
 
 import pytest
 
-from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.orchestrator.runtime.manual import ManualOperations
 from hitless_lab.simulator import leaders
@@ -104,8 +102,8 @@ async def test_host_is_uncordoned_only_after_its_check_and_hooks(monkeypatch, se
         set_loss(cloud, 0)
         deferred_hosts = {item.node for item in cloud.list_records(records.HostDeferred)}
         for _ in range(40):
-            for host in sorted(deferred_hosts):  # The undo has no effect while its host reboots.
-                with contextlib.suppress(BlockedError, RefusedError):
+            for host in sorted(deferred_hosts):
+                if cloud.world.nodes[host].is_reachable:  # Otherwise it reboots. One undo suffices.
                     await defer_host(cloud, host, deferred=False)
                     deferred_hosts.remove(host)
             await asyncio.sleep(30)

@@ -18,6 +18,7 @@ async def wait_until(condition, timeout_s=30):
 def block_until(condition, timeout_s=20):
     """The blocking form of `wait_until`, for tests without an event loop."""
     deadline = time.monotonic() + timeout_s
-    while not condition():
+    while not (result := condition()):
         assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
         time.sleep(0.02)
+    return result

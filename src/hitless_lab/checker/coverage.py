@@ -128,7 +128,7 @@ class ProbeCoverage:
             mean_interval_s = duration_s / (sent_count + 1)
             if before.peer_id and (
                 mean_interval_s <= self.max_interval_s
-                or (sent_count and self._faults.is_slowed(prober.guest_id, period))
+                or (sent_count and self._faults.get_speed_ratio(prober.guest_id, period) < 1)
             ):
                 self._peer_periods[before.peer_id].append(period)
                 if period.contains(prober.stopped_at):

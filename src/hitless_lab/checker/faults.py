@@ -40,7 +40,7 @@ class FaultModel:
         self._timeline = timeline
         self._guest_windows: dict[str, list[Interval]] = defaultdict(list)
         self._disk_windows: dict[str, list[Interval]] = defaultdict(list)
-        self._slow_windows: dict[str, list[Interval]] = defaultdict(list)
+        self._slow_windows: dict[str, list[tuple[Interval, float]]] = defaultdict(list)
         self._gateway_windows: list[Interval] = []
         self._storage_windows: list[Interval] = []
         self._node_windows: dict[str, list[Interval]] = defaultdict(list)
@@ -72,9 +72,10 @@ class FaultModel:
         own_windows = self._disk_windows.get(guest_id, [])
         return self.get_network_windows(guest_id) + self._storage_windows + own_windows
 
-    def is_slowed(self, guest_id: str, window: Interval) -> bool:
-        """Whether `slow_host` kept the guest from its work and its probes of other guests."""
-        return overlaps_any(self._slow_windows.get(guest_id, ()), *window)
+    def get_speed_ratio(self, guest_id: str, window: Interval) -> float:
+        """Return the least share of the time in which `slow_host` let the guest run."""
+        items = self._slow_windows.get(guest_id, ())
+        return min((ratio for slowed, ratio in items if slowed.overlaps(*window)), default=1)
 
     def get_delivery_windows(self, nodes: set[str]) -> list[Interval]:
         """Return when a change of desired state may not reach `nodes`."""
@@ -157,13 +158,15 @@ class FaultModel:
                 self.lost_guests[guest_id] = window.start
 
     def _add_slow_hosts(self, fault: Fault) -> None:
-        window = get_fault_window(fault, 0)
+        window, planned = get_fault_window(fault, 0), self._timeline.run.scenario.faults
+        # A fault from outside the scenario declares no ratio.
+        ratio = next((item.speed_ratio for item in planned if item.id == fault.fault_id), 0) or 0
         for node in fault.nodes:
             for process in self._timeline.host_processes.get(node, []):
                 start, end = get_lifetime(process)
                 if window.overlaps(start, end):
                     slowed = Interval(max(start, window.start), min(end, window.end))
-                    self._slow_windows[process.guest_id].append(slowed)
+                    self._slow_windows[process.guest_id].append((slowed, ratio))
 
     def _add_defective_canary(self) -> None:
         """The defective hypervisor is a fault on the first host whose gate fails, and no other."""

@@ -349,7 +349,10 @@ class PauseAnalysis:
         ):
             detail = f"guest {guest_id} did not sample its clock during a migration"
             self.findings.append(Finding(MISSING_EVIDENCE, window.start, detail, guest_id))
-        deficits = [item for item in deficits if not self._faults.is_slowed(guest_id, item[0])]
+        for index, (period, deficit_s) in enumerate(deficits):
+            if (ratio := self._faults.get_speed_ratio(guest_id, period)) < 1:
+                withheld_s = (1 - ratio) * (period.end - period.start)
+                deficits[index] = period, max(deficit_s - withheld_s, 0)
         for index, (first, _) in enumerate(deficits):
             lost_s = 0.0
             for period, deficit_s in deficits[index:]:
