@@ -34,18 +34,21 @@ def answer_request(state, name, request):
             for key, guest in state["guests"].items()
             if guest["host"] == request["host"] or key in incoming
         ]
-        return {"memory_mib": 1024, "guests": guests}
+        extras = state["listings"].get(request["host"], {})
+        return extras | {"memory_mib": 1024, "guests": guests + extras.get("guests", [])}
     key = request["migration_id"]
     if name == "start":
         state["running"][key] = request
         state["starts"].append(request["guest_id"])
     elif key in state["running"] and (name == "cancel" or state["outcome"]):
         end_migration(state, key, has_switched=name != "cancel" and state["outcome"] == "switch")
+        if state["outcome"] == "lose":
+            del state["guests"][request["guest_id"]]
     return {"running": key in state["running"], "copied_mib": 8} | state["observation"]
 
 
 def run_command(path, name, request):
-    identity = {"request_id": request.get("request_id", 0)}
+    identity = {key: request[key] for key in request.keys() & {"request_id"}}
     with edit_state(path) as state:
         defect = state["defects"].get(f"{name} {request.get('host') or request['source']}")
         if defect is None:
@@ -56,11 +59,11 @@ def run_command(path, name, request):
 
 
 class Hypervisor:
-    """With `outcome` "switch" or "abort", a migration ends at its first observation."""
+    """With `outcome` "switch", "abort" or "lose", a migration ends at its first observation."""
 
     def __init__(self, fleet, outcome="", **keys):
         self._path = fleet.directory / "hypervisor.json"
-        empty = {name: {} for name in ("guests", "running", "defects", "observation")}
+        empty = {name: {} for name in ("guests", "running", "defects", "observation", "listings")}
         self._path.write_text(json.dumps(empty | {"starts": [], "outcome": outcome}))
         names = ("list", "start", "observe", "cancel")
         commands = {n: [sys.executable, "-S", __file__, str(self._path), n] for n in names}
@@ -80,6 +83,10 @@ class Hypervisor:
     def set_defect(self, command, host, defect):
         with self.edit() as state:
             state["defects"][f"{command} {host}"] = defect
+
+    def extend_listing(self, host, **keys):
+        with self.edit() as state:
+            state["listings"][host] = keys
 
     def list_guests(self, host):
         with self.edit() as state:

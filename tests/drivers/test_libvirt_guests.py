@@ -15,11 +15,13 @@ PROGRAM = REPOSITORY / "deploy/libvirt/guests"
 BINDING = REPOSITORY / ".libvirt/binding"
 ARCHITECTURE = sysconfig.get_config_var("MULTIARCH")
 ENVIRONMENT = os.environ | {
+    "HITLESS_GUEST_API": "2",
     "LIBVIRT_DEBUG": "error",  # The snapshot below causes a warning.
     "PYTHONPATH": f"{BINDING}/usr/lib/python3/dist-packages",
     "LD_LIBRARY_PATH": f"{BINDING}/usr/lib/{ARCHITECTURE}:{BINDING}/lib/{ARCHITECTURE}",
 }
-UUID = "00000000-0000-4000-8000-00000000000{}"
+UUID = "00000000-0000-4000-8000-{:012}"
+STATES = {"paused": 3, "shutting down": 4, "crashed": 6, "suspended": 7}
 PCI_SOURCE = "<source><address {}domain='0' bus='1' slot='0' function='0'/></source>"
 SNAPSHOT = """<test:domainsnapshot><name>old</name><state>running</state>
     <creationTime>1</creationTime><active>1</active></test:domainsnapshot>"""
@@ -43,6 +45,10 @@ def hosts(tmp_path):
         format_domain(3, "sriov", f"<devices>{interface}</devices>"),
         format_domain(4, "snapshot", SNAPSHOT),
         format_domain(5, "stopped", "<test:runstate>5</test:runstate>"),
+        *(
+            format_domain(state + 10, name, f"<test:runstate>{state}</test:runstate>")
+            for name, state in STATES.items()
+        ),
     ]
     for name, items in (("source", domains), ("destination", [])):
         (tmp_path / name).write_text(f"<node><memory>{16 << 20}</memory>{''.join(items)}</node>")
@@ -58,7 +64,12 @@ def run_guests(hosts, command, request):
 
 def build_request(index):
     names = {"source": "source", "destination": "destination"}
-    return {"guest_id": f"name/{UUID.format(index)}", "link_mib_per_s": 100.0, **names}
+    return {
+        "migration_id": "1",
+        "guest_id": f"name/{UUID.format(index)}",
+        "link_mib_per_s": 100.0,
+        **names,
+    }
 
 
 def test_listing_has_the_running_guests_and_tells_which_can_migrate(hosts):
@@ -72,7 +83,19 @@ def test_listing_has_the_running_guests_and_tells_which_can_migrate(hosts):
         f"gpu/{UUID.format(2)}": False,
         f"sriov/{UUID.format(3)}": False,
         f"snapshot/{UUID.format(4)}": False,
-    }
+    } | {f"{name}/{UUID.format(state + 10)}": False for name, state in STATES.items()}
+
+
+@pytest.mark.parametrize("name", STATES)
+def test_guest_that_does_not_run_is_refused_by_its_state(hosts, name):
+    result = run_guests(hosts, "start", build_request(STATES[name] + 10))
+    assert (result.returncode, result.stderr) == (1, f"the guest cannot migrate: it is {name}\n")
+
+
+def test_listing_for_hitless_0_3_0_has_only_its_keys(hosts, monkeypatch):
+    monkeypatch.delitem(ENVIRONMENT, "HITLESS_GUEST_API")
+    listing = json.loads(run_guests(hosts, "list", {"host": "source"}).stdout)
+    assert listing.keys() == {"memory_mib", "guests", "migration_mib_per_s"}
 
 
 @pytest.mark.parametrize("index", [5, 9])

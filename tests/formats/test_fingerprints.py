@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from hitless.drivers.static.guests.state import GuestState
+from hitless.drivers.static.guests.state import GuestExtension, GuestState
 from hitless.node import state as node_state
 from hitless.node.commands import CommandRecord
 from hitless.node.supervision.process import ProcessRecord
@@ -79,6 +79,7 @@ PRODUCT_TYPES = {
     "command record 1": CommandRecord,
     "header 1": Header,
     "static guests 1": GuestState,
+    "static guests 2": GuestExtension,
     "manifest 3": Manifest,
     f"node API {node_messages.NODE_API_VERSION}": tuple[
         node_messages.NodeRequest, node_api.NodeStatus, node_api.StepOutcome

@@ -69,7 +69,7 @@ async def list_hosts(client: OperatorClient, selector: str | None, as_json: bool
             + ("" if item.reachable else ",unreachable")
             + (",reboot_pending" if item.pending_reboot else ""),
             ",".join(item.releases),
-            item.guest_count,
+            "?" if "unlisted" in item.cordons else item.guest_count,
             f"{item.claimed_mib / max(item.memory_mib, 1):.0%}",
             format_memory(item.memory_mib),
             ",".join(item.cordons),
@@ -270,18 +270,27 @@ async def remove_hosts(
     answer = f"remove {len(names)}" if selector else names[0]
     confirm(f"This fences every member of {subject}.", yes=yes, expected_answer=answer)
     guest_ids: list[str] = []
+    listing_errors: list[str] = []
     for name in names:
         reply = await client.remove_host(name, powered_off=powered_off)
         guest_ids += reply.guest_ids
+        if reply.listing_error:
+            listing_errors.append(f"{name}: {reply.listing_error}")
         if as_json:
             continue
-        click.echo(f"{name} is removed. It had {format_count(len(reply.guest_ids), 'guest')}.")
+        guest_count = format_count(len(reply.guest_ids), "guest")
+        if not reply.listing_error:
+            click.echo(f"{name} is removed. It had {guest_count}.")
+        else:
+            print_lines([f"{name} is removed. Its guests are unknown: {reply.listing_error}"])
+            if reply.guest_ids:
+                click.echo(f"An earlier listing had {guest_count}:")
         print_lines(f"  {guest_id}" for guest_id in reply.guest_ids)
         if reply.guest_ids and not powered_off:
             click.echo("They may still run. Once the host is off, release their volumes with:")
             click.echo(f"  hitless host remove --powered-off {name}")
     if as_json:
-        print_json(RemoveHostReply(tuple(guest_ids)))
+        print_json(RemoveHostReply(tuple(guest_ids), "; ".join(listing_errors)))
 
 
 @click.group()

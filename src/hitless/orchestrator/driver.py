@@ -46,6 +46,11 @@ class BlockedError(Exception):
         self.blockers = blockers
 
 
+def describe_guest_failure(guest_id: str, detail: str) -> Blocker:
+    """Its subject names no node, so that no gate blames its host for it."""
+    return Blocker("guest_probe_failed", f"guests/{guest_id}", f"guest {guest_id} {detail}")
+
+
 class Guarantees(msgspec.Struct, frozen=True):
     rollback_after_activation: bool  # Without it, the plan holds before `activate`.
     # Only roles with neither `after` nor `runs_guests` write rows. Without it, the `migrate` steps
@@ -66,6 +71,28 @@ class Node(msgspec.Struct, frozen=True):
 
 class RemovedNode(Node, frozen=True):
     guests: tuple[Guest, ...] = ()  # Those that are still its own.
+
+
+class UnlistedHost(Host, frozen=True):
+    """A host whose guests are unknown. Its other fields are the last known ones, or empty."""
+
+    cause: str = ""
+
+
+def require_listing(host: Host | None) -> Host | None:
+    """Call it before a decision that relies on the absence of a guest. Raises BlockedError."""
+    if isinstance(host, UnlistedHost):
+        detail = f"its guests are unknown: {host.cause}"
+        raise BlockedError(Blocker("member_unreachable", host.name, detail))
+    return host
+
+
+class IncompleteGuestIds(list[str]):
+    """The last known guests of a removed host, which may have others."""
+
+    def __init__(self, guest_ids: Sequence[str], cause: str) -> None:
+        super().__init__(guest_ids)
+        self.cause = cause
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -133,6 +160,10 @@ class MigrationAhead(Migration, frozen=True):
     """A "reserved" migration whose copy `copy_ahead` has started."""
 
     is_idle: bool = False  # The first round is over, so it leaves its links free.
+
+
+class LostMigration(Migration, frozen=True):
+    """An "aborted" migration whose guest runs on no host, and is not known to have been stopped."""
 
 
 class Metric(msgspec.Struct, frozen=True):
@@ -222,7 +253,8 @@ class MembersCapability(Protocol):
     async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
         """Fence the host's members, release its reservations and return its guests' IDs.
 
-        Their volumes are released only with `powered_off`.
+        Their volumes are released only with `powered_off`. If they are unknown, the result is an
+        IncompleteGuestIds.
         """
 
 
@@ -264,7 +296,10 @@ class CordonCapability(Protocol):
 
 
 class HostsCapability(Protocol):
-    """The driver describes the nodes of roles with `runs_guests`, and their guests."""
+    """The driver describes the nodes of roles with `runs_guests`, and their guests.
+
+    If it cannot tell a host's guests, it raises an error or returns an UnlistedHost.
+    """
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         """Return the hosts that differ from `known_revisions`; None for a removed host."""

@@ -15,10 +15,11 @@ from hitless.drivers.static.commands import RoleCommands, find_command_problems
 from hitless.drivers.static.config import Inventory, StaticConfig
 from hitless.drivers.static.cordons import Cordons
 from hitless.drivers.static.fleet import Fleet, describe_members
+from hitless.drivers.static.guests.audit import GuestAudit
 from hitless.drivers.static.guests.commands import CommandRunner
 from hitless.drivers.static.guests.hosts import Hosts
 from hitless.drivers.static.guests.migrations import Migrations
-from hitless.drivers.static.guests.state import GuestState, GuestStore
+from hitless.drivers.static.guests.state import GuestStore, RemovedHost
 from hitless.drivers.static.health import HealthProbe, create_health_context
 from hitless.drivers.static.schema import StaticSchema
 from hitless.drivers.static.state import RemovedNodes, State, StateStore
@@ -27,12 +28,14 @@ from hitless.orchestrator.driver import (
     Blocker,
     CloudVersion,
     Guarantees,
+    IncompleteGuestIds,
     Member,
     Migration,
     Move,
     Node,
     RemovedNode,
     SchemaProgress,
+    UnlistedHost,
 )
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
@@ -72,11 +75,16 @@ class StaticDriver:
         self._cordons = Cordons(
             self._store, self._fleet, self._commands, context.list_operation_releases
         )
-        self._guest_store = GuestStore(self._database, "static_driver_guests", GuestState(1))
+        self._guest_store = GuestStore(self._database)
         self._runner = CommandRunner()
         self._hosts = Hosts(self._store, self._guest_store, self._runner)
+        self._audit = GuestAudit(self._guest_store, self._hosts)
         self._migrations = Migrations(
-            self._guest_store, self._hosts, self._runner, lambda: self._store.state.nodes
+            self._guest_store,
+            self._hosts,
+            self._audit,
+            self._runner,
+            lambda: self._store.state.nodes,
         )
         self._probe = HealthProbe(config) if config.health_url else None
         if self._probe:
@@ -102,10 +110,8 @@ class StaticDriver:
 
     async def _load_inventory(self) -> None:
         await self._fleet.list_nodes()
-        commands = self._fleet.get_guest_commands()
-        if commands and commands != self._guest_store.state.commands:
-            async with self._guest_store.edit() as state:
-                state.commands = commands
+        if commands := self._fleet.get_guest_commands():
+            await self._guest_store.save_commands(commands)
 
     async def list_nodes(self) -> list[Node]:
         nodes = await self._fleet.list_nodes()
@@ -157,7 +163,7 @@ class StaticDriver:
     async def find_release_problems(self, bundle: Bundle) -> list[str]:
         await self._load_inventory()
         roles = {record.node.role for record in self._store.state.nodes.values()}
-        commands = self._guest_store.state.commands
+        commands = self._guest_store.commands
         problems = list(find_command_problems(bundle.manifest))
         problems += (
             f"its role {role.name} needs runs_guests = true, since the inventory gives it guests"
@@ -186,7 +192,11 @@ class StaticDriver:
             if not item.reachable
         ] or await self._commands.run_checks(status)
         if not blockers and self._hosts.has_guests(node):
-            return await self._check_listing(node)
+            if blockers := await self._check_listing(node):
+                return blockers
+            await self._hosts.update_listings(self._store.state.nodes)
+            guests = self._hosts.describe_hosts([node])[node].guests
+            return await self._audit.find_duplicates({guest.guest_id for guest in guests})
         return blockers
 
     async def _check_listing(self, node: str) -> list[Blocker]:
@@ -209,13 +219,18 @@ class StaticDriver:
         """A cordoned host may be restarting, and one that is down is reported as a member."""
         await self._load_inventory()
         await self._hosts.update_listings(self._store.state.nodes)
+        blockers = await self._audit.find_duplicates() + self._audit.find_crashes()
         failures = self._hosts.list_failures()
         names = [name for name in sorted(failures) if not self.get_saved_cordons(name)]
-        return self._migrations.list_blockers() + [
-            Blocker("member_unreachable", name, failures[name])
-            for name in names
-            if name in self._fleet.reachable_nodes
-        ]
+        return (
+            blockers
+            + self._migrations.list_blockers()
+            + [
+                Blocker("member_unreachable", name, failures[name])
+                for name in names
+                if name in self._fleet.reachable_nodes
+            ]
+        )
 
     async def list_members(self, *, unreachable_only: bool = False) -> list[Member]:
         await self._schema.import_attempts()
@@ -232,10 +247,23 @@ class StaticDriver:
         raise BlockedError(Blocker("precondition_failed", f"{node}/{component}", detail))
 
     async def remove_host(self, host: str, *, powered_off: bool) -> list[str]:
-        described = self._hosts.describe_hosts([host]).get(host)
+        await self._save_removed_guests(host)
         await self._fleet.remove_node(host)
         await self._migrations.abandon(lambda m: host in (m.move.source, m.move.destination))
-        return [guest.guest_id for guest in described.guests] if described else []
+        if (removed := self._guest_store.extension.state.removed_hosts.get(host)) is None:
+            cause = "no listing from its removal is stored"
+            return IncompleteGuestIds((), cause) if self._guest_store.commands else []
+        if removed.failure:
+            return IncompleteGuestIds(removed.guest_ids, removed.failure)
+        return list(removed.guest_ids)
+
+    async def _save_removed_guests(self, name: str) -> None:
+        """A repeated removal can no longer list the host."""
+        if self._guest_store.commands and (host := await self.get_host(name)):
+            guest_ids = tuple(guest.guest_id for guest in host.guests)
+            failure = host.cause if isinstance(host, UnlistedHost) else ""
+            async with self._guest_store.extension.edit() as extension:
+                extension.removed_hosts[name] = RemovedHost(guest_ids, failure)
 
     async def advance_schema_step(self, bundle: Bundle, step: SchemaStep) -> SchemaProgress:
         await self._prepare_schema_step()
@@ -252,7 +280,8 @@ class StaticDriver:
 
     async def cordon(self, node: str, owner: str) -> Host | None:
         await self._cordons.cordon(node, owner)
-        return await self.get_host(node)
+        host = await self.get_host(node)
+        return None if isinstance(host, UnlistedHost) else host
 
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         if preferred is not None:
@@ -263,7 +292,7 @@ class StaticDriver:
         await self._change_preferred(lambda _: set(hosts))
 
     async def _change_preferred(self, change: Callable[[set[str]], set[str]]) -> None:
-        if self._guest_store.state.commands:
+        if self._guest_store.commands:
             async with self._guest_store.edit() as state:
                 state.preferred = change(state.preferred)
 
@@ -277,6 +306,10 @@ class StaticDriver:
             if guests := host.guests + host.incoming:
                 detail = f"still has {len(guests)} guests, such as {guests[0].guest_id}"
                 raise BlockedError(Blocker("step_failed", node, detail))
+            if blockers := await self._audit.find_boot_conflicts(
+                node, list(self._store.state.nodes)
+            ):
+                raise BlockedError(*blockers)
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         await self._load_inventory()

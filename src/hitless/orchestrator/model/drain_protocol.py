@@ -11,7 +11,7 @@ It repeats a call that raised ConnectionError.
 from collections.abc import Callable, Collection, Container, Mapping
 from typing import Literal, Protocol
 
-from hitless.orchestrator.driver import Driver
+from hitless.orchestrator.driver import Blocker, Driver
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.plan import Strategy
 from hitless.orchestrator.model.policy import Policy
@@ -98,6 +98,9 @@ class DrainContext(Protocol):
 
     async def wait_until_running(self) -> None:
         """Block while the operation is paused. Call it before starting each migration."""
+
+    def report_lost_guest(self, blocker: Blocker) -> None:
+        """Stop every drain until an operator has seen `blocker`."""
 
     async def record(self, record: DrainRecord) -> None:
         """Return once `record` is committed to the journal."""

@@ -9,8 +9,10 @@ from typing import Any, cast
 
 from hitless.orchestrator.control.early_drains import list_early_hosts
 from hitless.orchestrator.control.limits import get_occupancy
+from hitless.orchestrator.control.observations import Failure
+from hitless.orchestrator.control.pauses import merge_failures
 from hitless.orchestrator.control.retries import list_lossy_hosts
-from hitless.orchestrator.driver import Driver, Move
+from hitless.orchestrator.driver import BlockedError, Blocker, Driver, Move
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.cordons import OPERATOR_OWNER
 from hitless.orchestrator.model.drain_protocol import DrainPlanner, DrainRecord, DrainScope
@@ -66,6 +68,7 @@ class DrainSupport:
         owner: str = OPERATOR_OWNER,
         is_halted: Callable[[], bool] = lambda: False,
         get_waiting_hosts: Callable[[], Mapping[str, DrainScope]] = dict,
+        require_command: Callable[[], None] = lambda: None,
     ) -> None:
         self._shielded_driver = _ShieldedDriver(environment.driver)
         self.driver = cast(Driver, self._shielded_driver)
@@ -76,6 +79,8 @@ class DrainSupport:
         self._operation = operation
         self._is_halted = is_halted
         self._get_waiting_hosts = get_waiting_hosts
+        self._require_command = require_command
+        self._lost_guests: list[Blocker] = []  # Only without an operation.
         time_us = int(self.clock.get_time() * 1e6)
         self._prefix = f"{self.owner}-{self._recorder.epoch}-{time_us:x}"
         self._counter = itertools.count(1)
@@ -153,7 +158,22 @@ class DrainSupport:
         return migration_id.split("-")[-3:-2] == [str(self._recorder.epoch)]
 
     async def wait_until_running(self) -> None:
+        """Nothing resumes a drain outside the plan, so that one fails instead."""
         await self._recorder.wait_until(lambda: not self._is_halted())
+        self.require_no_lost_guest()
+        self._require_command()
+
+    def require_no_lost_guest(self) -> None:
+        if self._lost_guests:
+            raise BlockedError(*self._lost_guests)
+
+    def report_lost_guest(self, blocker: Blocker) -> None:
+        """The pause precedes the migration's end in the journal, so no new leader misses both."""
+        if self._operation is None:
+            self._lost_guests.append(blocker)
+        operation = self._recorder.state.get_unfinished_operation()
+        if operation and (pause := merge_failures(operation, [Failure((blocker,))])):
+            self._recorder.submit(pause)
 
     async def wait_for_requests(self) -> None:
         """Return once no request that a cancelled drain has sent can take effect."""

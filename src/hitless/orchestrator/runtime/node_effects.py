@@ -5,7 +5,7 @@ from typing import Any, Protocol, TypeVar
 
 from hitless.orchestrator.control.node import effects
 from hitless.orchestrator.control.observations import Failure
-from hitless.orchestrator.driver import BlockedError
+from hitless.orchestrator.driver import BlockedError, require_listing
 from hitless.orchestrator.model import cordons, records
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.state import Maintenance
@@ -96,8 +96,10 @@ class NodeEffects:
                     await recorder.commit()
                 if blockers:
                     raise BlockedError(*blockers)
-            case effects.GetHost():
+            case effects.GetHost("guests"):  # Only hooks and notices get these.
                 return await call(lambda: driver.get_host(node))
+            case effects.GetHost():
+                return require_listing(await call(lambda: driver.get_host(node)))
             case effects.ListGuests():
                 return await list_guests(environment, node)
             case effects.GetFloor():

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 import msgspec
 
-from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.driver import Blocker, require_listing
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.planning.survey import (
     Survey,
@@ -111,7 +111,7 @@ async def stage_bundle(
 
 async def list_guests(environment: Environment, node: str) -> tuple[Guest, ...]:
     """Return the guests that `node` has or is receiving, also if it is removed."""
-    if host := await call_with_retry(lambda: environment.driver.get_host(node)):
+    if host := require_listing(await call_with_retry(lambda: environment.driver.get_host(node))):
         return host.guests + host.incoming
     removed_nodes = await call_with_retry(environment.driver.list_removed_nodes)
     return next((item.guests for item in removed_nodes if item.name == node), ())

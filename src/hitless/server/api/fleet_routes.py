@@ -2,7 +2,7 @@
 
 import msgspec
 
-from hitless.orchestrator.driver import Member
+from hitless.orchestrator.driver import IncompleteGuestIds, Member
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.selectors import SelectorText
 from hitless.orchestrator.model.status import HostStatus
@@ -118,7 +118,8 @@ async def remove_host(call: Call) -> RemoveHostReply:
     guest_ids = await call.term.manual.remove_host(
         call.get_path_parameter("host"), powered_off=call.body.powered_off, actor=call.actor
     )
-    return RemoveHostReply(tuple(guest_ids))
+    listing_error = guest_ids.cause if isinstance(guest_ids, IncompleteGuestIds) else ""
+    return RemoveHostReply(tuple(guest_ids), listing_error)
 
 
 async def list_members(call: Call) -> list[Member]:

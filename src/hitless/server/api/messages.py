@@ -133,8 +133,9 @@ class RemoveHostRequest(Strict, frozen=True):
     powered_off: bool = False
 
 
-class RemoveHostReply(msgspec.Struct, frozen=True):
+class RemoveHostReply(msgspec.Struct, frozen=True, omit_defaults=True):
     guest_ids: tuple[str, ...]
+    listing_error: str = ""  # If set, `guest_ids` are the last known ones, and others may exist.
 
 
 class CheckReply(msgspec.Struct, frozen=True):

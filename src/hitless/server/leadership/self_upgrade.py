@@ -76,7 +76,8 @@ def _allow_switch_in_place(host: Host | None) -> Host | None:
     if host is None:
         return None
     guests = tuple(replace(guest, handoff=True) for guest in host.guests)
-    return replace(host, guests=guests, incoming=())
+    fields = {name: getattr(host, name) for name in Host.__struct_fields__}  # Also if unlisted.
+    return replace(Host(**fields), guests=guests, incoming=())
 
 
 class _Bundles(Mapping[str, Bundle]):

@@ -26,10 +26,13 @@ _MAX_PROCESS_COUNT = 16  # Of each command, and as many for its retries.
 _Mib = Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
 _Amount = Annotated[float, msgspec.Meta(ge=0, le=1 << 40)]
 _Text = Annotated[str, msgspec.Meta(max_length=256)]
+_GuestId = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+# Tells a command that it may print the keys which hitless 0.3.0 refuses.
+_API_VARIABLES = {"HITLESS_GUEST_API": "2"}
 
 
 class ListedGuest(Strict, frozen=True):
-    id: Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+    id: _GuestId
     memory_mib: _Mib
     migratable: bool = True
     survives_switch: bool = True
@@ -38,11 +41,18 @@ class ListedGuest(Strict, frozen=True):
     dirty_mib_per_s: _Amount | None = None
 
 
+class StoppedGuest(Strict, frozen=True):
+    id: _GuestId
+    starts_at_boot: bool = False
+    has_crashed: bool = False
+
+
 class Listing(Strict, frozen=True):
     memory_mib: _Mib
     guests: tuple[ListedGuest, ...]
     pool: _Text = ""
     migration_mib_per_s: _Amount = 0
+    stopped_guests: tuple[StoppedGuest, ...] = ()
     request_id: int = 0
 
     def __post_init__(self) -> None:
@@ -57,7 +67,7 @@ class Listing(Strict, frozen=True):
 class Observation(Strict, frozen=True):
     running: bool
     copied_mib: _Amount = 0
-    reason: Literal["failed", "not_converging", "not_migratable"] = "failed"
+    reason: Literal["failed", "not_converging", "not_migratable", "stopped"] = "failed"
     detail: str = ""
     request_id: int = 0
 
@@ -66,10 +76,14 @@ class CommandError(Exception):
     """The command has failed, hung, or printed something other than its reply."""
 
 
+class CommandKilledError(CommandError):
+    """The command has not exited by itself, so a request that it has sent may still be served."""
+
+
 class CommandRunner:
     def __init__(self) -> None:
         self.epoch = 0
-        self._workers = WorkerPool(_MAX_OUTPUT_BYTES)
+        self._workers = WorkerPool(_MAX_OUTPUT_BYTES, _API_VARIABLES)
         self._request_ids = itertools.count(1)
         self._slots = collections.defaultdict[tuple[str, bool], asyncio.Semaphore](
             lambda: asyncio.Semaphore(_MAX_PROCESS_COUNT)
@@ -118,13 +132,15 @@ class CommandRunner:
                 outcome = await run_command(
                     getattr(commands, name),
                     commands.timeout_s,
-                    {"HITLESS_EPOCH": str(self.epoch)},
+                    {"HITLESS_EPOCH": str(self.epoch)} | _API_VARIABLES,
                     buffers_in_memory=True,
                     stdin=stdin,
                     stdout=stdout,
                 )
                 if outcome.state != "succeeded":
-                    raise CommandError(f"guests.{name}: {outcome.detail[-_MAX_DETAIL_LENGTH:]}")
+                    has_exited = outcome.exit_code is not None and outcome.exit_code > 0
+                    error_type = CommandError if has_exited else CommandKilledError
+                    raise error_type(f"guests.{name}: {outcome.detail[-_MAX_DETAIL_LENGTH:]}")
                 return os.pread(stdout.fileno(), _MAX_OUTPUT_BYTES + 1, 0)
 
 

@@ -2,28 +2,42 @@
 
 import asyncio
 import dataclasses
+import math
 import time
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from hitless.drivers.static.guests.commands import CommandError, CommandRunner, Listing
 from hitless.drivers.static.guests.state import GuestStore, MigrationRecord
 from hitless.drivers.static.state import StateStore
-from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker, UnlistedHost
+from hitless.orchestrator.model.cordons import MAINTENANCE_OWNERS
 from hitless.placement.model import Guest, Host
 from hitless.rpc.tasks import TaskSet
 
 UNLISTED_OWNER = "unlisted"  # Keeps migrations off a host whose guests are unknown. Never saved.
 _FAILURE_RETRY_S = 1.0
+_REFRESH_AGE_RATIO = 0.85  # Of `max_age_s`, so that a regular caller never has to wait.
 
 
 @dataclasses.dataclass(frozen=True)
 class _Result:
     started_s: float
-    listing: Listing  # The latest valid one.
+    finished_s: float
+    listing: Listing | None  # The latest valid one.
     guests: tuple[Guest, ...]
     failure: str = ""
+    has_hung: bool = False
+
+
+class _Refresh(NamedTuple):
+    task: asyncio.Task[None]
+    is_late: bool  # It has started only after the listing had expired.
+
+
+_NO_RESULT = _Result(-math.inf, -math.inf, None, (), "it is not listed yet")
 
 
 class Hosts:
@@ -32,42 +46,73 @@ class Hosts:
         self._guest_store = guest_store
         self._runner = runner
         self._results: dict[str, _Result] = {}
-        self._refreshes: dict[str, asyncio.Task[None]] = {}
+        self._refreshes: dict[str, _Refresh] = {}
         self._described: dict[str, Host] = {}
         self.tasks = TaskSet()
 
     def has_guests(self, name: str) -> bool:
-        commands, record = self._guest_store.state.commands, self._store.state.nodes.get(name)
+        commands, record = self._guest_store.commands, self._store.state.nodes.get(name)
         return bool(commands and record and record.node.role in commands.roles)
 
     async def load_listing(self, name: str) -> Listing:
         """Run the command now. Raises BlockedError."""
         await self._refresh(name)
-        if (result := self._results[name]).failure:
+        if (result := self._results[name]).failure or result.listing is None:
             raise BlockedError(Blocker("member_unreachable", name, result.failure))
         return result.listing
 
     async def update_listings(self, names: Iterable[str], *, is_urgent: bool = False) -> None:
-        """Repeat the old ones in the background, and wait only for a missing or obsolete one.
+        """Repeat the aging ones in the background, and wait for the missing and expired ones.
 
-        With `is_urgent`, repeat and wait for each one, unless its host has failed and may hang.
+        With `is_urgent`, repeat and wait for each one, unless its latest command has hung.
         """
         awaited, now = [], time.monotonic()
         for name in filter(self.has_guests, names):
-            result, commands = self._results.get(name), self._guest_store.state.commands
+            result, commands = self._results.get(name), self._guest_store.commands
             assert commands is not None
-            if result and is_urgent and not result.failure:
+            if is_urgent and not (result and result.has_hung):
                 awaited.append(self.tasks.spawn_isolated(self._refresh(name)))
                 continue
-            max_age_s = _FAILURE_RETRY_S if result and result.failure else commands.max_age_s
-            is_due = result is None or now - result.started_s > max_age_s
-            if is_due and (name not in self._refreshes or self._refreshes[name].done()):
-                self._refreshes[name] = self.tasks.spawn_isolated(self._refresh(name))
-            # Nothing repeats them between operations, so a plan could get one that is days old.
-            if result is None or (not result.failure and now - result.started_s > 2 * max_age_s):
-                awaited.append(self._refreshes[name])
+            age_s = now - result.finished_s if result else math.inf
+            due_s = _REFRESH_AGE_RATIO * commands.max_age_s
+            if result and result.failure:
+                due_s = min(due_s, _FAILURE_RETRY_S)
+            if (refresh := self._refreshes.get(name)) is None or refresh.task.done():
+                if age_s <= due_s:
+                    continue
+                task = self.tasks.spawn_isolated(self._refresh(name))
+                # Nothing repeats them between operations, so a plan could get one that is days old.
+                refresh = self._refreshes[name] = _Refresh(task, age_s > commands.max_age_s)
+            if refresh.is_late and age_s > commands.max_age_s:
+                awaited.append(refresh.task)
         if awaited:
             await asyncio.wait(awaited)
+
+    async def confirm_listings(self, names: Iterable[str]) -> list[str]:
+        """List the hosts again, and return those whose guests stay unknown.
+
+        A host in maintenance may be rebooting, and gets no guests, so its last listing counts.
+        """
+        names = [
+            name
+            for name in filter(self.has_guests, names)
+            if set(self._store.state.nodes[name].cordons).isdisjoint(MAINTENANCE_OWNERS)
+            or not self.has_listed(name)
+        ]
+        await self.update_listings(names, is_urgent=True)
+        return [name for name in names if self._results.get(name, _NO_RESULT).failure]
+
+    def has_listed(self, name: str) -> bool:
+        """Whether this leader has ever known the guests of `name`."""
+        return not self.has_guests(name) or self._results.get(name, _NO_RESULT).listing is not None
+
+    def get_listings(self) -> dict[str, Listing]:
+        """Return those of the hosts whose latest command has succeeded."""
+        return {
+            name: result.listing
+            for name, result in self._results.items()
+            if result.listing and not result.failure and self.has_guests(name)
+        }
 
     def list_failures(self) -> dict[str, str]:
         results = self._results.items()
@@ -96,7 +141,8 @@ class Hosts:
         node, cordons = (entry := self._store.state.nodes[name]).node, entry.cordons
         if not self.has_guests(name):
             return Host(name, node.rack, node.role, 0, 0, cordons, revision=revision)
-        result = self._results.get(name) or _Result(0, Listing(0, ()), (), "is not listed yet")
+        result = self._results.get(name, _NO_RESULT)
+        listing = result.listing or Listing(0, ())
         guests = {guest.guest_id: guest for guest in result.guests}
         incoming = []
         for record in records:  # Until it has finished, a guest belongs to its source alone.
@@ -105,22 +151,23 @@ class Hosts:
                 guests.pop(record.guest.guest_id, None)
             elif record.migration.state == "running":
                 guests.setdefault(record.guest.guest_id, record.guest)
-        return Host(
+        host = Host(
             name,
             node.rack,
-            result.listing.pool or node.role,
-            result.listing.memory_mib,
+            listing.pool or node.role,
+            listing.memory_mib,
             sum(guest.memory_mib for guest in (*guests.values(), *incoming)),
             (*cordons, UNLISTED_OWNER) if result.failure else cordons,
             preferred=name in self._guest_store.state.preferred,
-            migration_mib_per_s=result.listing.migration_mib_per_s,
+            migration_mib_per_s=listing.migration_mib_per_s,
             revision=revision,
             guests=tuple(guests.values()),
             incoming=tuple(incoming),
         )
+        return UnlistedHost(**asdict(host), cause=result.failure) if result.failure else host
 
     async def _refresh(self, name: str) -> None:
-        commands, started_s = self._guest_store.state.commands, time.monotonic()
+        commands, started_s = self._guest_store.commands, time.monotonic()
         assert commands is not None
         role = self._store.state.nodes[name].node.role
         is_retry = name in self._results and bool(self._results[name].failure)
@@ -129,12 +176,16 @@ class Hosts:
                 commands, "list", {"host": name}, Listing, is_retry=is_retry
             )
         except CommandError as error:
-            previous = self._results.get(name) or _Result(0, Listing(0, ()), ())
-            result = dataclasses.replace(previous, started_s=started_s, failure=str(error))
+            previous, now = self._results.get(name, _NO_RESULT), time.monotonic()
+            has_hung = now - started_s >= commands.timeout_s
+            result = _Result(
+                started_s, now, previous.listing, previous.guests, str(error), has_hung
+            )
         else:
-            result = _Result(started_s, listing, _convert_guests(listing, listing.pool or role))
+            guests = _convert_guests(listing, listing.pool or role)
+            result = _Result(started_s, time.monotonic(), listing, guests)
         # A slow command must not replace the output of a later one.
-        if name not in self._results or self._results[name].started_s <= started_s:
+        if self._results.get(name, _NO_RESULT).started_s <= started_s:
             self._results[name] = result
 
 

@@ -10,13 +10,27 @@ import time
 from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from hitless.drivers.static.config import GuestCommands
-from hitless.drivers.static.guests.commands import CommandError, CommandRunner, Observation
+from hitless.drivers.static.guests.audit import GuestAudit
+from hitless.drivers.static.guests.commands import (
+    CommandError,
+    CommandKilledError,
+    CommandRunner,
+    Observation,
+)
 from hitless.drivers.static.guests.hosts import Hosts
 from hitless.drivers.static.guests.state import GuestState, GuestStore, MigrationRecord
-from hitless.orchestrator.driver import BlockedError, Blocker, Migration, Move
+from hitless.orchestrator.driver import (
+    BlockedError,
+    Blocker,
+    DestinationRefusal,
+    LostMigration,
+    Migration,
+    Move,
+    ReservationRefusedError,
+)
 from hitless.placement.model import Host
 from hitless.placement.rules import find_occupied_domains, find_refusal, get_free_mib
 from hitless.rpc.tasks import run_concurrently
@@ -31,11 +45,13 @@ class Migrations:
         self,
         store: GuestStore,
         hosts: Hosts,
+        audit: GuestAudit,
         runner: CommandRunner,
         list_names: Callable[[], Collection[str]],
     ) -> None:
         self._store = store
         self._hosts = hosts
+        self._audit = audit
         self._runner = runner
         self._list_names = list_names
         # The following are by the ID of a running migration, and are not worth a write.
@@ -45,12 +61,15 @@ class Migrations:
         self._tasks: dict[str, asyncio.Task[None]] = {}
 
     async def reserve(self, moves: Sequence[Move], cordon: str | None) -> bool:
-        """Raises BlockedError if the guests of a source are unknown."""
+        """Raises BlockedError if the guests of a source are unknown, or one of them runs twice."""
         sources = {move.source for move in moves} | ({cordon} if cordon else set())
         names = filter(self._hosts.has_guests, sorted(sources))
         await run_concurrently(*map(self._hosts.load_listing, names))
         await self._hosts.update_listings({move.destination for move in moves}, is_urgent=True)
         await self._hosts.update_listings(self._list_names())  # For the anti-affinity rule.
+        if blockers := await self._audit.find_duplicates({move.guest_id for move in moves}):
+            raise BlockedError(*blockers)
+        await self._confirm_racks(moves)
         if not (moves or self._store.state.list_unfinished()):
             return True
         async with self._store.edit() as state:
@@ -62,16 +81,54 @@ class Migrations:
             state.migrations |= records
         return True
 
+    async def _confirm_racks(self, moves: Sequence[Move]) -> None:
+        """A guest that must be alone in its rack enters only one whose guests are all known now."""
+        hosts = self._hosts.describe_hosts(self._list_names())
+        racks = {
+            guest.guest_id: destination.rack
+            for move in moves
+            if (source := hosts.get(move.source)) and (destination := hosts.get(move.destination))
+            if source.rack != destination.rack
+            for guest in source.guests
+            if guest.guest_id == move.guest_id and guest.group_id and guest.group_scope == "rack"
+        }
+        names = [name for name, host in hosts.items() if host.rack in racks.values()]
+        unknown = {hosts[name].rack: name for name in await self._hosts.confirm_listings(names)}
+        if refusals := [
+            DestinationRefusal(
+                guest_id,
+                frozenset(name for name in names if hosts[name].rack == rack),
+                f"its group may have a guest on {unknown[rack]}, which has no listing",
+            )
+            for guest_id, rack in racks.items()
+            if rack in unknown
+        ]:
+            raise ReservationRefusedError(*refusals)
+
     async def start(self, migration_id: str, link_mib_per_s: float, throttle_ratio: float) -> None:
+        is_absent = await self._is_guest_absent(migration_id)
         async with self._store.edit() as state:
             record = state.migrations.get(migration_id)
             if record is None or record.migration.state != "reserved":
+                return
+            if is_absent:  # Once the migration has started, that would count as a loss.
+                detail = "the guest has left its source or stopped"
+                _finish(state, migration_id, state="aborted", reason="cancelled", detail=detail)
                 return
             migration = replace(record.migration, state="running", link_mib_per_s=link_mib_per_s)
             record = replace(record, migration=migration, max_throttle_ratio=throttle_ratio)
             state.migrations[migration_id] = record
         task = self._tasks[migration_id] = self._hosts.tasks.spawn_isolated(self._run_start(record))
         await asyncio.shield(task)
+
+    async def _is_guest_absent(self, migration_id: str) -> bool:
+        record = self._store.state.migrations.get(migration_id)
+        if record is None or record.migration.state != "reserved":
+            return False
+        move = record.migration.move
+        await self._hosts.update_listings([move.source], is_urgent=True)
+        listing = self._hosts.get_listings().get(move.source)
+        return listing is not None and not listing.has_guest(move.guest_id)
 
     async def cancel(self, migration_id: str) -> None:
         async with self._store.edit() as state:
@@ -94,7 +151,7 @@ class Migrations:
     async def list_migrations(self, migration_ids: Collection[str]) -> list[Migration]:
         await self._follow_migrations(list((await self._store.get_confirmed_state()).migrations))
         return [
-            record.migration
+            self._describe_finished(record.migration)
             if record.is_finished
             else replace(
                 record.migration,
@@ -106,6 +163,11 @@ class Migrations:
             if key in migration_ids or not record.is_finished
         ]
 
+    def _describe_finished(self, migration: Migration) -> Migration:
+        is_lost = migration.move.migration_id in self._store.extension.state.lost_migration_ids
+        is_lost &= migration.state == "aborted"
+        return LostMigration(**asdict(migration)) if is_lost else migration
+
     def list_blockers(self) -> list[Blocker]:
         moves = (record.migration.move for record in self._store.state.list_unfinished())
         return [
@@ -116,15 +178,15 @@ class Migrations:
 
     async def _run_start(self, record: MigrationRecord) -> None:
         """A failed command may still have started the migration, so that one is observed too."""
-        key, detail = record.migration.move.migration_id, ""
+        key, detail, is_over = record.migration.move.migration_id, "", True
         try:
             await self._runner.run(self._get_commands(), "start", _build_request(record))
         except CommandError as error:
-            detail = str(error)
+            detail, is_over = str(error), not isinstance(error, CommandKilledError)
         async with self._store.edit() as state:
             if (current := state.migrations.get(key)) and not current.is_finished:
                 migration = replace(current.migration, detail=detail)
-                state.migrations[key] = replace(current, migration=migration, is_start_over=True)
+                state.migrations[key] = replace(current, migration=migration, is_start_over=is_over)
 
     async def _follow_migrations(self, migration_ids: Collection[str]) -> None:
         self._tasks = {key: task for key, task in self._tasks.items() if not task.done()}
@@ -176,13 +238,19 @@ class Migrations:
             is_on_destination = listing.has_guest(move.guest_id)
         if is_on_destination:
             if is_on_source:
-                raise CommandError(f"it has ended, but {move.destination} lists that guest too")
+                raise CommandError(
+                    f"it has ended, but {move.destination} lists that guest too;"
+                    " stop the copy that is not in use"
+                )
+            self._audit.add_arrival(move.guest_id, move.destination)
             copied_mib = self._copied_mib[key] or record.guest.memory_mib
             return {"state": "completed", "copied_mib": copied_mib, "detail": ""}
-        deadline = self._start_deadlines.setdefault(key, observed_s + commands.timeout_s)
+        deadline = self._start_deadlines.setdefault(key, time.monotonic() + commands.timeout_s)
         if not record.is_start_over and observed_s < deadline:
-            return None  # The previous leader's command may have yet to start it.
-        if record.is_cancelled or not (record.is_start_over and is_on_source):
+            return None  # A killed command, or the previous leader's, may have yet to start it.
+        if not is_on_source:
+            return await self._explain_absence(record, observation)
+        if record.is_cancelled or not (record.is_start_over or record.migration.detail):
             return {"state": "aborted", "reason": "cancelled"}
         if is_diverging:
             detail = (
@@ -191,10 +259,37 @@ class Migrations:
             return {"state": "aborted", "reason": "not_converging", "detail": detail}
         detail = record.migration.detail or observation.detail[:_MAX_DETAIL_LENGTH]
         detail = detail or f"it has ended with the guest on {move.source}"
-        return {"state": "aborted", "reason": observation.reason, "detail": detail}
+        reason = "failed" if observation.reason == "stopped" else observation.reason
+        return {"state": "aborted", "reason": reason, "detail": detail}
+
+    async def _explain_absence(
+        self, record: MigrationRecord, observation: Observation
+    ) -> dict[str, Any] | None:
+        """Return the outcome of a migration whose guest neither of its hosts lists."""
+        move, cause = record.migration.move, record.migration.detail or observation.detail
+        if observation.reason != "stopped":  # Its owner may have stopped it since.
+            commands, request = self._get_commands(), _build_request(record)
+            observation = await self._runner.query(commands, "observe", request, Observation)
+        if observation.running:
+            return None
+        if observation.reason == "stopped":
+            return {"state": "aborted", "reason": "cancelled", "detail": "its owner has stopped it"}
+        await self._hosts.confirm_listings(self._list_names())
+        for name, listing in self._hosts.get_listings().items():
+            if listing.has_guest(move.guest_id):
+                if name in (move.source, move.destination):
+                    return None
+                detail = f"the guest runs on {name}"
+                return {"state": "aborted", "reason": "cancelled", "detail": detail}
+        async with self._store.extension.edit() as extension:
+            extension.lost_migration_ids &= set(self._store.state.migrations)
+            extension.lost_migration_ids.add(move.migration_id)
+        cause = (cause or observation.detail)[:_MAX_DETAIL_LENGTH]
+        detail = ": ".join(filter(None, ("the guest runs on no host", cause)))
+        return {"state": "aborted", "reason": "failed", "detail": detail}
 
     def _get_commands(self) -> GuestCommands:
-        commands = self._store.state.commands
+        commands = self._store.commands
         assert commands is not None  # No reservation precedes them.
         return commands
 

@@ -6,7 +6,7 @@ import contextlib
 import os
 import signal
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 
 from hitless.node.commands import OutputLimitError, wait_with_output_limit
 
@@ -58,7 +58,8 @@ class Worker:
 
 
 class WorkerPool:
-    def __init__(self, max_line_bytes: int) -> None:
+    def __init__(self, max_line_bytes: int, variables: Mapping[str, str] | None = None) -> None:
+        self._variables = variables or {}
         self._max_line_bytes = max_line_bytes
         self._idle_workers = collections.defaultdict[Sequence[str], list[Worker]](list)
 
@@ -90,6 +91,7 @@ class WorkerPool:
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                     stderr=error_file,
+                    env={**os.environ, **self._variables},
                     limit=self._max_line_bytes,
                     start_new_session=True,
                 )

@@ -4,7 +4,7 @@ import asyncio
 import collections
 from collections.abc import Iterable
 
-from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker, require_listing
 from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.planning.drain.cancellations import describe_members
@@ -63,6 +63,7 @@ class Evacuator(ComponentUser):
                 if source is None and self._context.owner != UPGRADE_OWNER:
                     return [Blocker("member_unreachable", host, "an operator removed it")]
                 if source is None or not (list_guests(source, scope) or source.incoming):
+                    require_listing(source)
                     self.stall_time = None
                     self._candidates.mark_drained(host)
                     if drain.completed_count:

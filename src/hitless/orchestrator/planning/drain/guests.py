@@ -81,7 +81,11 @@ def find_guest_blocker(guest: Guest, host: Host, throttle_ratio: float = 0) -> B
     return None
 
 
-def describe_busy_guest(guest: Guest, host: Host) -> Blocker:
+def describe_busy_guest(guest: Guest, host: Host, cause: str = "") -> Blocker:
+    """`cause` is that of an aborted migration."""
+    if guest.dirty_mib_per_s is None and cause:
+        detail = f"the migration of guest {guest.guest_id} from {host.name} was aborted: {cause}"
+        return Blocker("migration_not_converging", guest.guest_id, detail)
     link_mib_per_s = get_drain_rate(host)
     detail = (
         f"guest {guest.guest_id} on {host.name} dirties {guest.dirty_mib_per_s or 0:.0f} MiB/s,"

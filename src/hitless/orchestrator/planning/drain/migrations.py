@@ -9,7 +9,13 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from hitless.orchestrator.driver import Blocker, Migration, MigrationAhead
+from hitless.orchestrator.driver import (
+    Blocker,
+    LostMigration,
+    Migration,
+    MigrationAhead,
+    describe_guest_failure,
+)
 from hitless.orchestrator.model.drain_protocol import DrainContext
 from hitless.orchestrator.model.records import MigrationFinished, MigrationStarted
 from hitless.orchestrator.planning.drain.admission import Admission
@@ -79,6 +85,8 @@ class Migrations:
                     self._observe_progress(migration)
             finished += [self._describe_missing(migration_id) for migration_id in sorted(known_ids)]
             for migration in finished:
+                if isinstance(migration, LostMigration):  # Before a drain can see its host empty.
+                    self._context.report_lost_guest(_describe_loss(migration))
                 self._retire(migration)
             self.admission.admit()
             await asyncio.gather(*map(self._record_outcome, finished))
@@ -221,7 +229,7 @@ class Migrations:
         now, source = asyncio.get_running_loop().time(), self._fleet.hosts.get(transfer.move.source)
         guest_id = transfer.move.guest_id
         if source and migration.reason == "not_converging":
-            self._delay_busy_guest(transfer, source, now)
+            self._delay_busy_guest(transfer, source, migration.detail, now)
         elif migration.reason == "not_migratable":
             detail = f"guest {guest_id} on {transfer.move.source}: {migration.detail}"
             self._busy_guests.add_refusal(Blocker("guest_not_migratable", guest_id, detail), now)
@@ -234,9 +242,9 @@ class Migrations:
                 drain.unconverged_destinations.add(migration.move.destination)
             drain.changed.set()
 
-    def _delay_busy_guest(self, transfer: Transfer, source: Host, now: float) -> None:
+    def _delay_busy_guest(self, transfer: Transfer, source: Host, cause: str, now: float) -> None:
         """After a slow copy, the guest's first retries go to other destinations without a delay."""
-        blocker, move = describe_busy_guest(transfer.guest, source), transfer.move
+        blocker, move = describe_busy_guest(transfer.guest, source, cause), transfer.move
         min_delay_s = 0.0
         if transfer.slow_factor >= SLOW_FACTOR:
             self._slow_abort_counts[move.guest_id] += 1
@@ -261,3 +269,9 @@ class Migrations:
                     detail,
                 )
             )
+
+
+def _describe_loss(migration: LostMigration) -> Blocker:
+    move = migration.move
+    detail = f"was lost in its migration from {move.source} to {move.destination}"
+    return describe_guest_failure(move.guest_id, f"{detail}; {migration.detail}")

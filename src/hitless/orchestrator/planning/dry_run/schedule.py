@@ -99,6 +99,9 @@ class _Context:
     async def wait_until_running(self) -> None:
         pass
 
+    def report_lost_guest(self, blocker: Blocker) -> None:
+        raise BlockedError(blocker)
+
     async def wait_for_copy_ahead(self) -> None:
         if not self.policy.copy_ahead_hosts:
             await asyncio.Event().wait()

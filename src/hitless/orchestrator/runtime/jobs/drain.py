@@ -2,33 +2,70 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model.cordons import OPERATOR_OWNER
 from hitless.orchestrator.model.drain_protocol import DrainPlanner
+from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.runtime.calls import call_with_retry
+from hitless.orchestrator.runtime.command_guards import Observed, require_no_later_opposite
 from hitless.orchestrator.runtime.drain_support import DrainSupport
 from hitless.orchestrator.runtime.environment import Environment
 
 _MAX_ATTEMPT_COUNT = 10
 
 
-async def empty_host(environment: Environment, host: str, cordon_owner: str) -> None:
-    """Return once the cordoned `host` has no guest, or release its reservations and raise."""
-    async with _run_planner(DrainSupport(environment, None, cordon_owner).planner) as planner:
+async def drain_host(environment: Environment, host: str, observed: Observed) -> None:
+    """Return once `host` is empty and cordoned. A `host uncordon` after `observed` ends it."""
+    driver, state = environment.driver, environment.recorder.state
+
+    def require_command() -> None:
+        require_no_later_opposite(state, "host drain", host, observed)
+
+    await environment.recorder.commit()
+    try:
+        require_command()
+        await driver.cordon(host, OPERATOR_OWNER)
+        await empty_host(environment, host, OPERATOR_OWNER, require_command)
+        described = await call_with_retry(lambda: driver.get_host(host))
+        require_command()
+    finally:
+        # The drain's cordon may have arrived after the effect of that command.
+        sequences = state.command_sequences
+        cordon_sequence = max(observed.sequence, sequences.get(("host cordon", host), 0))
+        if sequences.get(("host uncordon", host), 0) > cordon_sequence:
+            await call_with_retry(lambda: driver.uncordon(host, OPERATOR_OWNER), host)
+    if described and OPERATOR_OWNER not in described.cordons:
+        raise RefusedError(f"{host} was uncordoned during its drain; see `hitless host list`")
+
+
+async def empty_host(
+    environment: Environment,
+    host: str,
+    cordon_owner: str,
+    require_command: Callable[[], None] = lambda: None,
+) -> None:
+    """Return once the cordoned `host` has no guest, or raise. It leaves no reservation."""
+    support = DrainSupport(environment, None, cordon_owner, require_command=require_command)
+    async with _run_planner(support.planner) as planner:
         try:
             await _drain(planner, host)
         except Exception:
             await call_with_retry(lambda: planner.release(host))
+            support.require_no_lost_guest()  # A cancellation may have lost one.
             raise
+        await call_with_retry(lambda: planner.release(host))  # Of guests that have stopped.
+        support.require_no_lost_guest()
 
 
 async def rebalance_hosts(environment: Environment) -> None:
     async def rebalance() -> None:  # A new planner releases what a failed attempt has reserved.
-        planner = DrainSupport(environment, None).planner
-        await planner.cancel_orphans()
-        async with _run_planner(planner):
+        support = DrainSupport(environment, None)
+        await support.planner.cancel_orphans()
+        async with _run_planner(support.planner) as planner:
             await planner.rebalance()
+        support.require_no_lost_guest()
 
     await environment.recorder.commit()
     await call_with_retry(rebalance)

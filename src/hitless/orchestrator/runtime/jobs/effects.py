@@ -5,14 +5,12 @@ import logging
 from hitless.orchestrator.control.actions import DrainTarget, JobRequest
 from hitless.orchestrator.driver import BlockedError, Blocker, Node
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.cordons import OPERATOR_OWNER
 from hitless.orchestrator.model.errors import NotFoundError, RefusedError
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.survey import find_handoff_blockers
 from hitless.orchestrator.runtime.calls import call_with_retry
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import rules
-from hitless.orchestrator.runtime.jobs.drain import empty_host
 from hitless.orchestrator.runtime.node_runner import NodeRunner
 from hitless.orchestrator.runtime.selection import require_budgets
 from hitless.orchestrator.runtime.survey import list_guests
@@ -73,12 +71,6 @@ async def run_job(environment: Environment, job: records.JobStarted) -> None:
         _log.exception("the %s of %s failed", job.kind, job.node)
         detail = f"{type(error).__name__}: {error}"
         raise BlockedError(Blocker("step_failed", job.node, detail)) from None
-
-
-async def drain_host(environment: Environment, host: str) -> None:
-    await environment.recorder.commit()
-    await environment.driver.cordon(host, OPERATOR_OWNER)
-    await empty_host(environment, host, OPERATOR_OWNER)
 
 
 async def _plan_update(

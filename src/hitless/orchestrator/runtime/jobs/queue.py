@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,12 +15,20 @@ from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.status import BlockerStatus, describe_blockers
 from hitless.orchestrator.runtime.calls import flatten_blockers
+from hitless.orchestrator.runtime.command_guards import Observed, require_no_later_opposite
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.jobs import drain, effects, rules
 from hitless.orchestrator.runtime.jobs.scan import NodeScanner
 from hitless.protocol.node_api import StaleEpochError
 
 _log = logging.getLogger(__name__)
+
+
+class _Submission(NamedTuple):
+    """The state in which a command was queued."""
+
+    observed: Observed
+    was_removed: bool
 
 
 class JobQueue:
@@ -37,6 +45,7 @@ class JobQueue:
         self._scanner = NodeScanner(environment)
         self._discard_checks = discard_checks
         self._replies: dict[JobRequest, asyncio.Future[None]] = {}
+        self._submissions: dict[JobRequest, _Submission] = {}
         self._command_ids = itertools.count(1)
         self._is_closed = False
         self._may_have_orphans = True  # A reservation is not journaled.
@@ -49,6 +58,9 @@ class JobQueue:
             raise ConnectionError(f"the leader of epoch {self._recorder.epoch} has stopped")
         request = JobRequest(kind, node, release, actor, next(self._command_ids))
         reply = self._replies[request] = asyncio.get_running_loop().create_future()
+        state = self._state
+        observed = Observed(state.operation.operation_id if state.operation else 0, state.sequence)
+        self._submissions[request] = _Submission(observed, node in state.removed_nodes)
         self._observed.add_manual_request(request)
         self._recorder.notify_change()
         await reply
@@ -104,7 +116,9 @@ class JobQueue:
             case actions.ScanNodes():
                 await self._scan_nodes()
             case actions.PlanJob(request=request) if request:
-                observed.proposal = await effects.plan_job(environment, request)
+                proposal = await effects.plan_job(environment, request)
+                self._require_no_later_opposite(request)
+                observed.proposal = proposal
                 if observed.proposal is None:
                     self._reply(request)
             case actions.RunJob(node, request, completes_request):
@@ -113,7 +127,7 @@ class JobQueue:
                     self._reply(request)
             case actions.DrainHost(host, request) if request:
                 try:
-                    await effects.drain_host(environment, host)
+                    await drain.drain_host(environment, host, self._submissions[request].observed)
                 finally:
                     self._discard_checks()
                 self._reply(request)
@@ -123,6 +137,18 @@ class JobQueue:
                 finally:
                     self._may_have_orphans = True
                 self._reply(request)
+
+    def _require_no_later_opposite(self, request: JobRequest) -> None:
+        """A command may have waited for hours behind other jobs."""
+        if (submission := self._submissions.get(request)) is None:
+            return
+        state, node = self._state, request.node
+        if node in state.removed_nodes and not submission.was_removed:
+            raise RefusedError(f"`host remove` has run for {node} since this command began")
+        if request.kind == "drain":
+            require_no_later_opposite(state, "host drain", node, submission.observed)
+        elif node in state.deferred_hosts:
+            require_no_later_opposite(state, "host defer --undo", node, submission.observed)
 
     async def _scan_nodes(self) -> None:
         observed, state = self._observed, self._state
@@ -160,6 +186,7 @@ class JobQueue:
 
     def _reply(self, request: JobRequest, error: Exception | None = None) -> None:
         self._observed.remove_request(request)
+        self._submissions.pop(request, None)
         self._recorder.notify_change()
         if (reply := self._replies.pop(request, None)) is None:
             self._record_scan_result(request, error)
