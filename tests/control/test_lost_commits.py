@@ -677,3 +677,80 @@ async def test_recovery_releases_a_restored_reservation(cloud, host, monkeypatch
     await wait_until(lambda: cloud.database.fetch_value(NO_HELD_VOLUME_SQL))
     described = await cloud.run_operation(operations.get_host, "host-1")
     assert described.claimed_mib == 0
+
+
+@pytest.mark.parametrize(("role", "is_trusted"), [("network", True), ("host", False)])
+async def test_restore_from_before_an_activation_shows_in_a_members_epoch(cloud, role, is_trusted):
+    await cloud.database.execute("UPDATE version_state SET epoch = 7")
+    link = await cloud.add_node("node-0", role)
+    witness = await cloud.add_node("host-0")
+    await cloud.database.execute("UPDATE version_state SET epoch = 1")
+
+    if is_trusted:
+        await wait_until(lambda: link.state.epoch > 7 and witness.state.epoch > 7)
+    else:
+        await wait_until(lambda: cloud.conductor.server._gateway._registry.get_known_epoch() == 1)
+        for _ in range(2):
+            await link._remote.send_heartbeat(link._build_heartbeat())
+
+    assert await cloud.database.fetch_value(f"SELECT {history.IS_RECOVERING_SQL}") is is_trusted
+
+
+async def test_current_epoch_starts_no_recovery(cloud):
+    await cloud.database.execute("UPDATE version_state SET epoch = 7")
+
+    assert not await history.rebase_if_epoch_is_lost(cloud.database, "10.64.0.0/16", 7)
+
+
+async def list_erased_volume_ids(cloud, link):
+    await cloud.api.history.check_history()
+    await cloud.schedule_guests()
+    return [volume.volume_id for volume in (await link.call(WatchHost(-1))).erased_volumes]
+
+
+async def create_volume(cloud):
+    return (await cloud.client.post("/v1/volumes", json={"size_gb": 1})).json()["id"]
+
+
+async def test_volume_that_is_deleted_before_a_restore_shows_stays_with_its_guest(
+    manual_checks, cloud, host, monkeypatch
+):
+    used, unused = await create_volume(cloud), await create_volume(cloud)
+    await save_tables(cloud)
+    guest_id = await cloud.run_server(host, volume_id=used)
+    spec = (await get_guests(host))[guest_id]
+    await restore_tables(cloud, is_election_forced=False)
+    for volume_id in used, unused:
+        assert (await cloud.client.delete(f"/v1/volumes/{volume_id}")).is_success
+    await cloud.database.execute("UPDATE volumes SET erasing_host = 'host-0'")
+
+    await history.rebase_revisions(cloud.database, "10.64.0.0/16", 1 << 20)
+
+    assert await list_erased_volume_ids(cloud, host) == []
+    monkeypatch.setattr(history, "MAX_RECOVERY_S", 0)
+    await report_volume_usage(host, used)
+    assert await wait_until(lambda: list_erased_volume_ids(cloud, host)) == [unused]
+    await report_unlisted_guest(host, spec)
+    await report_volume_usage(host)
+    assert await list_erased_volume_ids(cloud, host) == [unused]
+    assert guest_id in await get_guests(host)
+    assert (await cloud.client.get(f"/v1/volumes/{used}")).status_code == 404
+    await cloud.admin.delete(f"/v1/servers/{guest_id}", headers=AS_UNLISTED_TENANT)
+    await report_guest(host, guest_id, "deleted")
+
+    async def is_used_volume_erased():
+        return used in await list_erased_volume_ids(cloud, host)
+
+    await wait_until(is_used_volume_erased)
+
+
+async def test_no_volume_is_erased_while_no_network_node_could_reveal_a_restore(cloud, host):
+    await cloud.add_node("network-0", "network")
+    await cloud.database.execute("UPDATE members SET exited = true WHERE node = 'network-0'")
+    volume_id = await create_volume(cloud)
+    await cloud.client.delete(f"/v1/volumes/{volume_id}")
+
+    assert await list_erased_volume_ids(cloud, host) == []
+
+    await cloud.database.execute("UPDATE members SET exited = false")
+    assert await wait_until(lambda: list_erased_volume_ids(cloud, host)) == [volume_id]

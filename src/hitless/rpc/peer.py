@@ -5,6 +5,7 @@ changes; `version` names the format of `body`, and 0 marks a body that is the sa
 """
 
 import asyncio
+import contextlib
 import enum
 import functools
 import itertools
@@ -12,7 +13,7 @@ import logging
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
-from typing import cast
+from typing import Any, cast
 
 import msgspec
 
@@ -86,7 +87,7 @@ class Peer(asyncio.Protocol):
         self._calls: dict[int, asyncio.Future[Frame | None]] = {}
         self._timers: dict[int, asyncio.TimerHandle] = {}  # By call ID.
         self._awaited_call_ids: set[int] = set()
-        self._requests: set[asyncio.Task[None]] = set()
+        self._requests: dict[asyncio.Task[Any] | None, int] = {}  # The call ID that each answers.
 
     async def call(self, method: str, body: bytes, *, version: int = 0, timeout_s: float) -> bytes:
         """Return the reply's body. `timeout_s` starts again whenever a slow frame advances.
@@ -120,6 +121,17 @@ class Peer(asyncio.Protocol):
         if reply.kind is FrameKind.ERROR:
             raise RemoteError(*msgspec.msgpack.decode(reply.body, type=tuple[str, str]))
         return reply.body
+
+    async def confirm_request(self, timeout_s: float) -> None:
+        """Raise OSError unless the caller of the running handler still waited when this began.
+
+        The round trip follows any ABANDON on the connection. An end that serves no requests
+        answers it too, with a refusal.
+        """
+        with contextlib.suppress(RemoteError):
+            await self.call("confirm", b"", timeout_s=timeout_s)
+        if self._requests.get(asyncio.current_task()) not in self._awaited_call_ids:
+            raise ConnectionError("the caller has abandoned the request")
 
     def send_request(self, method: str, body: bytes) -> None:
         """Send a request of version 0 ahead of any later call, and ignore its reply."""
@@ -203,8 +215,8 @@ class Peer(asyncio.Protocol):
                 self._send_error(frame, "overloaded", "this connection accepts no more requests")
                 return
             task = asyncio.get_running_loop().create_task(self._answer(self._handler, frame))
-            self._requests.add(task)
-            task.add_done_callback(self._requests.discard)
+            self._requests[task] = frame.call_id
+            task.add_done_callback(self._requests.pop)
 
     async def _answer(self, handler: Handler, request: Frame) -> None:
         try:

@@ -44,6 +44,8 @@ def _check_owner(node: str, incarnation: str) -> None:
 
 class MembershipGateway:
     def __init__(self, database: Database, session: HeartbeatSession | None = None) -> None:
+        # Gets a network node's epoch that exceeds this process's. A host's is not trusted.
+        self.on_newer_epoch: Callable[[int], None] = lambda _epoch: None
         self._database = database
         self._registry = Registry(database, session)
         self._incarnations: weakref.WeakKeyDictionary[Peer, str] = weakref.WeakKeyDictionary()
@@ -81,6 +83,12 @@ class MembershipGateway:
         # A network node infers its isolation from the age of the last reply.
         is_host = peer.identity.role == "host"
         interval_s = host_interval_s if is_host else HEARTBEAT_INTERVAL_S
+        known_epoch = heartbeat.known_epoch
+        if (
+            peer.identity.role == "network"
+            and self._registry.get_known_epoch() < known_epoch < 1 << 63
+        ):
+            self.on_newer_epoch(known_epoch)
         self._registry.record_heartbeat(
             heartbeat, interval_s * MEMBER_TIMEOUT_RATIO if is_host else None
         )

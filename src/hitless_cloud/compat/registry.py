@@ -160,6 +160,9 @@ class Registry:
         )
         return [node == stored for (node, _incarnation), stored in zip(members, nodes, strict=True)]
 
+    def get_known_epoch(self) -> int:
+        return self._state.epoch if self._state else 0
+
     def is_fenced(self, incarnation: str) -> bool:
         return incarnation in self._fenced
 

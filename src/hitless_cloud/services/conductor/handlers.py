@@ -1,5 +1,6 @@
 """Answers the requests of `cloud.messages`. The certificate's name selects the node's data."""
 
+import functools
 import ipaddress
 import typing
 import weakref
@@ -7,6 +8,7 @@ import weakref
 from hitless.database.client import Database
 from hitless.rpc.peer import Peer, RemoteError
 from hitless.rpc.tasks import TaskSet
+from hitless_cloud.compat.connection import MEMBERSHIP_TIMEOUT_S
 from hitless_cloud.compat.dispatch import RequestHandlers
 from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S, MembershipGateway
 from hitless_cloud.services import messages
@@ -34,6 +36,7 @@ class AgentRequests:
         self._database = database
         self._network = network
         self._tracker = RevisionTracker(database, network.private_network)
+        gateway.on_newer_epoch = self._tracker.request_epoch_check
         self._states = desired_state.StateReader(database)
         self._reports = ReportRecorder(database, tasks)
         self._sent_ports = weakref.WeakKeyDictionary[Peer, PortState]()
@@ -94,6 +97,7 @@ class AgentRequests:
         """Reports that arrive during a commit share the next transaction."""
         role = "network" if isinstance(report, messages.ReportRoutes) else "host"
         node, incarnation = _authorize_node(peer, role), self._gateway.get_sender(peer)
+        confirm_request = functools.partial(peer.confirm_request, MEMBERSHIP_TIMEOUT_S)
         try:
             if isinstance(report, messages.ReportGuests) and (
                 report.unlisted_guests or report.volume_usage or report.unlisted_copy
@@ -101,7 +105,8 @@ class AgentRequests:
                 await self._gateway.require_registration(node, incarnation or "")
                 async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
                     await self._record_unlisted(node, report)
-            await self._reports.record_report(Sender(node, incarnation), report)
+            sender = Sender(node, incarnation)
+            await self._reports.record_report(sender, report, confirm_request)
         except UnregisteredError as error:
             # This also has the member's next heartbeat tell it to register again.
             await self._gateway.require_registration(node, incarnation or "")

@@ -25,6 +25,7 @@ StateT = TypeVar("StateT", HostState, PortState, RouteState)
 RECHECK_INTERVAL_S = 1.0
 _MIN_RECHECK_INTERVAL_S = 0.005
 _MIN_REBASE_INTERVAL_S = 60.0  # For the requests of one topic, whose revisions may be false.
+_EPOCH_KEY = "*epoch"
 
 
 class RevisionTracker:
@@ -35,6 +36,7 @@ class RevisionTracker:
         self._private_network = private_network
         self._requested_revisions: dict[str, int] = {}  # Those above `_revisions`, by topic.
         self._next_rebase_times: dict[str, float] = {}
+        self._requested_epoch = 0  # Of a network node, and not yet compared with the database's.
         self._revisions: dict[str, int] = {}
         self._notification_count = 0
         # The number of each topic's last notification, until a read that began later has ended.
@@ -55,6 +57,11 @@ class RevisionTracker:
             await asyncio.sleep(_MIN_RECHECK_INTERVAL_S)
             await wait_for_event(self._recheck_due, RECHECK_INTERVAL_S)
 
+    def request_epoch_check(self, epoch: int) -> None:
+        """A network node knows a version state of `epoch`, which this process has not read."""
+        self._requested_epoch = max(self._requested_epoch, epoch)
+        self._recheck_due.set()
+
     async def watch_state(
         self,
         topic: str,
@@ -67,6 +74,8 @@ class RevisionTracker:
         if self._revisions.get(topic, -1) < after_revision < 1 << 63:
             requested = self._requested_revisions.get(topic, -1)
             self._requested_revisions[topic] = max(requested, after_revision)
+            if topic == ROUTES_KEY:  # The API serves a restored database until it is rebased.
+                self._recheck_due.set()
         while True:
             if self._revisions.get(topic, -1) > after_revision:
                 return await load_state()
@@ -101,6 +110,7 @@ class RevisionTracker:
 
     async def _recheck_revisions(self, cursor: str | None) -> str | None:
         """Read the revisions that have changed since `cursor`, and return the next cursor."""
+        await self._rebase_if_epoch_is_lost()
         known, requested = dict(self._revisions), dict(self._requested_revisions)
         notification_count = self._notification_count
         revisions, next_cursor = await desired_state.load_revisions(
@@ -116,6 +126,15 @@ class RevisionTracker:
             topic: number for topic, number in self._notified.items() if number > notification_count
         }
         return None if cursor and next_cursor and int(next_cursor) < int(cursor) else next_cursor
+
+    async def _rebase_if_epoch_is_lost(self) -> None:
+        epoch, self._requested_epoch = self._requested_epoch, 0  # Each heartbeat repeats it.
+        if (
+            epoch
+            and time.monotonic() >= self._next_rebase_times.get(_EPOCH_KEY, 0)
+            and await history.rebase_if_epoch_is_lost(self._database, self._private_network, epoch)
+        ):
+            self._next_rebase_times[_EPOCH_KEY] = time.monotonic() + _MIN_REBASE_INTERVAL_S
 
     async def _rebase_if_behind(
         self, revisions: dict[str, int], known: dict[str, int], requested: dict[str, int]

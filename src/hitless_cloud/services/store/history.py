@@ -115,6 +115,22 @@ async def rebase_revisions(database: Database, private_network: str, seen_revisi
             await _rebase_locked(connection, private_network, seen_revision)
 
 
+async def rebase_if_epoch_is_lost(
+    database: Database, private_network: str, seen_epoch: int
+) -> bool:
+    """Return whether the database was behind `seen_epoch`, that of a member's version state.
+
+    Such a member ignores the restored state, so its requests may be in a version that no conductor
+    reads, and show no revision.
+    """
+    if await database.fetch_value("SELECT epoch FROM version_state") >= seen_epoch:
+        return False
+    async with database.transaction(_REBASE_TIMEOUT_S) as connection:
+        if (await cap.lock_state(connection)).epoch < seen_epoch:
+            await _rebase_locked(connection, private_network, seen_epoch)
+    return True
+
+
 async def _rebase_locked(connection: Connection, private_network: str, seen_revision: int) -> None:
     async with change_ledger(connection) as change:
         revision = await connection.fetchval(_BASE_REVISION_SQL, seen_revision)

@@ -1,12 +1,17 @@
 """Records agents' reports, many in one transaction. A host can change only its own guests.
 
 The statement that takes a report's locks also verifies that its sender is registered.
+
+A report names no placement, and an attempt that its sender has abandoned can arrive after the guest
+was placed on that host again. An agent sends its guests' reports one at a time. So one that ends or
+withdraws a placement counts only if the guest's row is unchanged since a time at which its sender
+still waited for the reply (journal/bugs/delayed-report-ends-guest.md).
 """
 
 import contextlib
 import dataclasses
 import uuid
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import asyncpg
@@ -120,6 +125,8 @@ JOIN unnest($2::uuid[], $3::text[], $4::float8[], $5::float8[]) r (id, state, ra
 WHERE host = $1 AND (g.state <> r.state OR (r.rate IS NOT NULL
     AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size))) LIMIT 1"""
 
+_ROW_VERSIONS_SQL = "SELECT id, xmin::text FROM guests WHERE id = ANY ($1)"
+
 Report = ReportGuests | ReportPorts | ReportRoutes
 
 
@@ -137,7 +144,9 @@ class UnregisteredError(Exception):
 class _QueuedReport:
     sender: Sender
     report: ReportGuests
+    row_versions: dict[uuid.UUID, str]  # Of the guests whose placement it ends.
     is_refused: bool = False
+    is_outdated: bool = False
 
 
 @dataclasses.dataclass
@@ -175,6 +184,12 @@ def _list_entries(report: ReportGuests) -> list[GuestReport | GuestEvent]:
     return [*report.guests, *report.events]
 
 
+def _list_ended_guest_ids(report: ReportGuests) -> list[uuid.UUID]:
+    exits = [guest for guest in report.guests if guest.state == "exited"]
+    entries: list[GuestReport | GuestEvent] = [*exits, *report.events]
+    return [uuid.UUID(entry.guest_id) for entry in entries]
+
+
 def _check_revision(revision: int) -> int:
     if not -1 <= revision < 1 << 63:
         raise ValueError(f"revision {revision} is out of range")
@@ -207,15 +222,17 @@ class ReportRecorder:
             begin, object, lambda change, _: migrations.advance_due_migrations(change)
         )
 
-    async def record_report(self, sender: Sender, report: Report) -> None:
-        """Raises UnregisteredError, or ValueError for an invalid `report`, and records nothing."""
+    async def record_report(
+        self, sender: Sender, report: Report, confirm_request: Callable[[], Awaitable[None]]
+    ) -> None:
+        """Raises UnregisteredError, or ValueError for an invalid `report`, and records nothing.
+
+        `confirm_request` raises OSError unless the sender still waits for the reply.
+        """
         match report:
             case ReportGuests():
                 if not await self._is_already_recorded(sender.node, report):
-                    queued = _QueuedReport(sender, report)
-                    await self._guests.commit_change(lambda queue: queue.append(queued))
-                    if queued.is_refused:
-                        raise UnregisteredError(sender)
+                    await self._commit_guests(sender, report, confirm_request)
             case ReportPorts():
                 rows = [
                     (*sender, uuid.UUID(guest_id), _check_revision(revision))
@@ -224,6 +241,21 @@ class ReportRecorder:
                 await self._ports.submit(None, (sender, rows))
             case ReportRoutes():
                 await self._record_routes(sender, _check_revision(report.applied_revision))
+
+    async def _commit_guests(
+        self, sender: Sender, report: ReportGuests, confirm_request: Callable[[], Awaitable[None]]
+    ) -> None:
+        queued = _QueuedReport(sender, report, {})
+        if guest_ids := _list_ended_guest_ids(report):
+            async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
+                rows = await self._database.fetch(_ROW_VERSIONS_SQL, guest_ids)
+            queued.row_versions = {row[0]: row[1] for row in rows}
+            await confirm_request()
+        await self._guests.commit_change(lambda queue: queue.append(queued))
+        if queued.is_refused:
+            raise UnregisteredError(sender)
+        if queued.is_outdated:
+            raise ConnectionError("a guest changed while its report was being recorded")
 
     async def _is_already_recorded(self, node: str, report: ReportGuests) -> bool:
         """Validate `report`, and recognize a restarted agent's first one without a lock."""
@@ -288,10 +320,14 @@ async def _record_queue(change: LedgerChange, queue: list[_QueuedReport]) -> Non
         {uuid.UUID(entry.guest_id) for entry in entries},
         {item.sender.incarnation for item in queue},
     )
+    ended_ids = [guest_id for item in queue for guest_id in item.row_versions]
+    version_rows = await change.connection.fetch(_ROW_VERSIONS_SQL, ended_ids) if ended_ids else []
+    row_versions = {row[0]: row[1] for row in version_rows}
     batch = ReportBatch()
     for item in queue:
         item.is_refused = item.sender.incarnation in unregistered
-        if not item.is_refused:
+        item.is_outdated = not item.row_versions.items() <= row_versions.items()
+        if not (item.is_refused or item.is_outdated):
             batch.add_report(item.sender.node, item.report)
     await _record_guests(change, batch, {row["locked_id"]: row for row in rows})
     await _record_exits(change, batch)

@@ -17,7 +17,7 @@ from hitless_cloud.services.store.unverified_volumes import build_unverified_sql
 
 BATCH_SIZE = 200  # Bounds how many hosts one transaction locks, and for how long.
 
-_UNASSIGNED_VOLUMES = """volumes WHERE deleted
+_UNASSIGNED_VOLUMES = f"""volumes WHERE deleted AND NOT {build_unverified_sql("volumes.id")}
     AND (erasing_host IS NULL OR erasing_host IN (SELECT name FROM nodes WHERE removed))"""
 
 DUE_WORK_SQL = f"""
@@ -49,9 +49,13 @@ _ASSIGN_HOSTS_SQL = """
 UPDATE guests SET host = placement.host, state = 'starting', unrouted_since = now()
 FROM unnest($1::uuid[], $2::text[]) placement (id, host) WHERE guests.id = placement.id"""
 
+# After a physical restore only a network node reveals the lost commits, whose guests may use them.
+_IS_NETWORK_NODE_HEARD = """coalesce((
+    SELECT bool_or(reachable) FROM member_status JOIN nodes ON name = node
+    WHERE role = 'network' AND NOT removed), true)"""
 _ASSIGN_VOLUMES_SQL = f"""
 UPDATE volumes SET erasing_host = ($1::text[])[1 + floor(random() * cardinality($1))]
-WHERE id = ANY (ARRAY(
+WHERE {_IS_NETWORK_NODE_HEARD} AND id = ANY (ARRAY(
     SELECT id FROM {_UNASSIGNED_VOLUMES} LIMIT {BATCH_SIZE} FOR NO KEY UPDATE SKIP LOCKED))
 RETURNING erasing_host"""
 

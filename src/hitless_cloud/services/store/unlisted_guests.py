@@ -52,7 +52,7 @@ WHERE id = (SELECT volume_id FROM guests WHERE id = $1) AND server_id IS NULL AN
 
 # Only the server of a held volume may be one that the lost commits had deleted.
 _IS_VOLUME_TAKEN_SQL = f"""
-SELECT deleted OR (server_id IS NOT NULL AND NOT {build_unverified_sql("volumes.id")})
+SELECT (deleted OR server_id IS NOT NULL) AND NOT {build_unverified_sql("volumes.id")}
 FROM volumes WHERE id = $1 FOR NO KEY UPDATE"""
 _INSERT_TENANT_SQL = f"""
 INSERT INTO tenants VALUES ('{UNLISTED_TENANT}', uuid_send(gen_random_uuid()))
@@ -68,11 +68,12 @@ FROM nodes, LATERAL (
     SELECT CASE WHEN EXISTS (SELECT FROM guests WHERE address = $6)
                 THEN allocate_address_offset($7) ELSE $6 - $7 END) _ (address_offset)
 WHERE name = $2 ON CONFLICT DO NOTHING RETURNING id"""
+# A deleted volume stays gone for its tenant, and is erased after the guest's deletion.
 _HOLD_VOLUME_SQL = f"""
-INSERT INTO volumes (id, tenant, name, size_gb, server_address, server_id)
+INSERT INTO volumes AS v (id, tenant, name, size_gb, server_address, server_id)
 VALUES ($1, '{UNLISTED_TENANT}', '', $2, $3, $4)
-ON CONFLICT (id) DO UPDATE SET server_id = $4, delete_with_server = false WHERE NOT volumes.deleted
-"""
+ON CONFLICT (id) DO UPDATE SET server_id = $4, delete_with_server = v.deleted, deleted = false,
+    erasing_host = NULL, tenant = CASE WHEN v.deleted THEN excluded.tenant ELSE v.tenant END"""
 _FINAL_PHASE_SQL = """
 SELECT phase FROM migrations WHERE id = $1 AND $2 IN (source, destination) AND finished"""
 

@@ -1,7 +1,7 @@
 """Holds the volumes that a guest of the lost commits may use, until every host has ruled it out.
 
-Such a volume is not deleted or attached, and its guest does not start. A host that has sent no
-`VolumeUsage` holds all of them until it reports or is removed.
+Such a volume is not deleted, erased or attached, and its guest does not start. A host that has
+sent no `VolumeUsage` holds all of them until it reports or is removed.
 """
 
 import uuid
@@ -11,10 +11,12 @@ from hitless_cloud.services.messages import VolumeUsage
 from hitless_cloud.services.store.transactions import change_ledger
 
 # Even a volume that is deleted with its server is detached by the removal of its recorded host.
+# A tenant may have deleted one between the restore and its detection.
 HOLD_VOLUMES_SQL = """
 INSERT INTO unverified_hosts SELECT name FROM nodes WHERE role = 'host' AND NOT removed
 ON CONFLICT (name) DO UPDATE SET volume_ids = NULL;
-INSERT INTO unverified_volumes SELECT id FROM volumes WHERE NOT deleted ON CONFLICT DO NOTHING"""
+INSERT INTO unverified_volumes SELECT id FROM volumes ON CONFLICT DO NOTHING;
+UPDATE volumes SET erasing_host = NULL WHERE deleted"""
 
 _HOSTS = "unverified_hosts JOIN nodes USING (name) WHERE NOT removed"
 UNREPORTED_HOSTS_SQL = f"SELECT name FROM {_HOSTS} AND volume_ids IS NULL"
