@@ -1,19 +1,25 @@
 """Release 5: one connection for each host, heartbeat sessions and a conductor's workers."""
 
 import asyncio
+import collections
+import contextlib
 import os
 import signal
 import socket
 import uuid
+from importlib.resources import files
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from hitless.rpc.peer import RemoteError, connect_tls
+from hitless.rpc.peer import Frame, FrameKind, RemoteError, connect_tls
 from hitless.rpc.tls import create_context
 from hitless_cloud.compat import cap, connection, gateway, heartbeat_session, relay
 from hitless_cloud.compat.heartbeat_session import HeartbeatSession
 from hitless_cloud.compat.link import ConductorLink
 from hitless_cloud.compat.membership import Heartbeat, HostHeartbeat, NodeDescription, Registration
+from hitless_cloud.compat.registry import VERSION_CHANNEL, Registry
 from hitless_cloud.releases.v5.messages import CODEC
 from hitless_cloud.services.conductor import heartbeat_pacing, workers
 from hitless_cloud.services.conductor.service import Conductor
@@ -347,3 +353,115 @@ async def test_small_cloud_has_no_worker(cloud, host):
     await asyncio.sleep(0.1)
 
     assert (await start_conductor(cloud)).workers.pids == set()
+
+
+async def test_session_expires_members_while_it_cannot_reach_the_database(cloud, monkeypatch):
+    monkeypatch.setattr(heartbeat_session, "_MAX_CLOCK_STEP_S", 0.01)
+    monkeypatch.setattr(heartbeat_session, "_TICK_INTERVAL_S", 0.01)
+    session = HeartbeatSession(cloud.database)
+    with mock.patch.object(Registry, "_flush", side_effect=ConnectionError):
+        registry = Registry(cloud.database, session)
+        registry.record_heartbeat(Heartbeat("host:a", 1, 1), 0.1)
+        await wait_until(lambda: session._read_clock_s() > 0.1)
+        await registry.close()
+
+    await session.save()
+
+    assert "host:a" not in session
+
+
+async def test_lapsed_session_lists_no_member_that_was_silent_during_a_stall(cloud, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 100)
+    monkeypatch.setattr(heartbeat_session, "time", clock)
+    session = HeartbeatSession(cloud.database)
+    session.record_heartbeat(Heartbeat("host:dead", 1, 1), 5)
+    await session.save()
+
+    clock.monotonic = lambda: 160
+    session.record_heartbeat(Heartbeat("host:live", 1, 1), 5)
+    await session.save()
+
+    sql = "SELECT incarnation FROM session_members WHERE session_id = $1"
+    assert [row[0] for row in await cloud.database.fetch(sql, session._id)] == ["host:live"]
+
+
+@pytest.mark.parametrize("has_tables", [False, True], ids=["undo", "restored_dump"])
+async def test_members_stay_reachable_in_a_schema_without_sessions(cloud, host, has_tables):
+    undo_sql = (
+        files("hitless_cloud.releases.v5") / "schema/expand_heartbeats_undo.sql"
+    ).read_text()
+    sql = undo_sql.partition("DROP")[0] if has_tables else undo_sql
+
+    async def change_schema():
+        with contextlib.suppress(ConnectionError):  # It can lose a deadlock against the conductor.
+            async with cloud.database.transaction(60) as transaction:
+                await transaction.execute(f"{sql}; DELETE FROM heartbeats")
+            return True
+
+    await wait_until(change_schema)
+
+    async def are_all_reachable():
+        return not await list_unreachable(cloud)
+
+    await wait_until(are_all_reachable)
+
+
+async def count_heartbeats(monkeypatch, host, minimum_count):
+    """Return once the conductor has recorded that many further heartbeats of each member."""
+    counts, record_heartbeat = collections.Counter(), Registry.record_heartbeat
+
+    def count_heartbeat(registry, heartbeat, timeout_s):
+        counts[heartbeat.incarnation] += 1
+        record_heartbeat(registry, heartbeat, timeout_s)
+
+    monkeypatch.setattr(Registry, "record_heartbeat", count_heartbeat)
+    incarnations = [link.registration.incarnation for link in host.links.values()]
+    await wait_until(lambda: min(counts[key] for key in incarnations) >= minimum_count, 60)
+
+
+async def test_slow_reply_arrives_through_the_relay_and_silences_no_member(
+    cloud, host, monkeypatch
+):
+    [peer] = cloud.conductor.server.listener.peers
+    transport, backlog = peer._transport, bytearray()
+    peer._transport = mock.Mock(wraps=transport, write=backlog.extend)
+    peer._send(Frame(FrameKind.REPLY, -1, "", 0, bytes(60_000)))
+    watch = asyncio.create_task(host.links["network_agent"].call(WatchPorts(-1)))
+
+    async def send_slowly():
+        while True:
+            transport.write(bytes([backlog.pop(0)]))
+            await asyncio.sleep(0.02)
+
+    sender = asyncio.create_task(send_slowly())
+    await count_heartbeats(monkeypatch, host, 3)
+    sender.cancel()
+    peer._transport = transport
+    transport.write(bytes(backlog))
+
+    assert (await watch).ports == ()
+
+
+async def test_relayed_call_outlasts_the_timeout_of_a_direct_one(cloud, host, monkeypatch):
+    link, timeouts_s = host.links["network_agent"], []
+    relay_peer = await link._route.get_peer()
+
+    async def record_timeout(peer, request, timeout_s):
+        timeouts_s.append((peer, timeout_s))
+
+    monkeypatch.setattr(link, "_send", record_timeout)
+
+    await link.call(WatchPorts(-1))
+
+    assert timeouts_s == [(relay_peer, relay.RELAYED_CALL_TIMEOUT_S)]
+
+
+async def test_relay_forwards_heartbeats_while_its_own_registration_fails(cloud, host, monkeypatch):
+    registration = mock.AsyncMock(side_effect=ConnectionError)
+    monkeypatch.setattr(Registry, "register", registration)
+
+    await cloud.database.execute("DELETE FROM members WHERE component = 'compute_agent'")
+    cloud.database.notify(VERSION_CHANNEL)
+
+    await wait_until(lambda: registration.called)
+    await count_heartbeats(monkeypatch, host, 2)

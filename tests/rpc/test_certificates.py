@@ -14,6 +14,7 @@ import pytest
 import uvloop
 
 from hitless.node.certificates import issuance as certificates
+from hitless.rpc import peer as rpc
 from hitless.rpc import pem_files
 from hitless.rpc.peer import connect_tls, serve
 from hitless.rpc.tls import create_context, follow_certificate
@@ -152,3 +153,43 @@ def test_replaced_authority_is_no_longer_trusted(run, tmp_path):
             assert await call_server() == b"client"
 
     run(replace_authority())
+
+
+@pytest.mark.parametrize("change", ["removed_authority", "expiry", "added_authority"])
+def test_open_connection_ends_with_its_certificate(run, tmp_path, monkeypatch, change):
+    monkeypatch.setattr(rpc, "TRUST_CHECK_INTERVAL_S", 0.01)
+    server, client = (write_certificate(tmp_path, item) for item in ("server", "client"))
+    new_authority = certificates.create_authority()
+
+    async def handle_frame(peer, frame):
+        return b""
+
+    async def change_trust():
+        with socket.create_server(("127.0.0.1", 0)) as listening_socket:
+            address = f"127.0.0.1:{listening_socket.getsockname()[1]}"
+            context = create_context(server, server_side=True)
+            listener = await serve(listening_socket, handle_frame, context)
+        peer = await connect_tls(address, "server", create_context(client, server_side=False), 60)
+        await peer.call("identify", b"", timeout_s=60)
+        [accepted] = listener.peers
+        remaining_days = (accepted.expires_at - asyncio.get_running_loop().time()) / 86_400
+        assert round(remaining_days) == 365
+
+        if change == "expiry":
+            accepted.expires_at = 0
+        elif change == "removed_authority":
+            write_certificate(tmp_path, "server", authority=new_authority, trusted=new_authority)
+        else:
+            Path(server.authority).write_bytes(AUTHORITY.certificate + new_authority.certificate)
+
+        if change == "added_authority":
+            rpc._close_untrusted_peers(listener.peers, context)
+            assert len(context.load_authorities()) == 2
+            await peer.call("identify", b"", timeout_s=60)
+        else:
+            await asyncio.wait([asyncio.create_task(peer.closed.wait())], timeout=60)
+            assert peer.closed.is_set()
+        listener.close()
+        peer.close()
+
+    run(change_trust())

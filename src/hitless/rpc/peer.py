@@ -7,11 +7,12 @@ changes; `version` names the format of `body`, and 0 marks a body that is the sa
 import asyncio
 import contextlib
 import enum
-import functools
 import itertools
 import logging
+import math
 import socket
 import ssl
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any, cast
 
@@ -19,13 +20,15 @@ import msgspec
 
 from hitless.rpc.acceptor import Acceptor
 from hitless.rpc.progress import TransferProgress
-from hitless.rpc.tls import Identity, get_identity
+from hitless.rpc.reloading_context import ReloadingContext
+from hitless.rpc.tls import Identity, get_expiry_time, get_identity
 
 MAX_FRAME_BYTES = 16 << 20
 MAX_REPLY_BYTES = 64 << 20  # To an end that serves no requests, and so has chosen its peer.
 MAX_CONCURRENT_REQUESTS = 1024
 MAX_UNREAD_BYTES = MAX_REPLY_BYTES  # Of replies to a caller that does not read them.
 HANDSHAKE_TIMEOUT_S = 5.0
+TRUST_CHECK_INTERVAL_S = 1.0
 _HEADER_BYTES = 4
 _TLS_WRITE_BYTES = 64 << 10
 _log = logging.getLogger(__name__)
@@ -76,6 +79,8 @@ class Peer(asyncio.Protocol):
         inline_handler: InlineHandler | None = None,
     ) -> None:
         self.identity: Identity | None = None
+        self.authorities: frozenset[bytes] = frozenset()  # Those that its listener trusted.
+        self.expires_at = math.inf  # Of its certificate, by the loop's clock, which does not step.
         self.closed = asyncio.Event()
         self.on_abandon: Callable[[int], object] = lambda _call_id: None
         self._handler = handler
@@ -133,6 +138,10 @@ class Peer(asyncio.Protocol):
         if self._requests.get(asyncio.current_task()) not in self._awaited_call_ids:
             raise ConnectionError("the caller has abandoned the request")
 
+    def get_progress_age_s(self) -> float:
+        """Return the time since a slow frame last advanced."""
+        return self._loop.time() - self._progress.last_time
+
     def send_request(self, method: str, body: bytes) -> None:
         """Send a request of version 0 ahead of any later call, and ignore its reply."""
         self._send(Frame(FrameKind.REQUEST, next(self._call_ids), method, 0, body))
@@ -154,6 +163,7 @@ class Peer(asyncio.Protocol):
         self._peers.add(self)
         if (ssl_object := transport.get_extra_info("ssl_object")) is not None:
             self.identity = get_identity(ssl_object)
+            self.expires_at = self._loop.time() + get_expiry_time(ssl_object) - time.time()
         if self._peers.is_closed:
             self.close()
 
@@ -290,6 +300,32 @@ class Listener:
             peer.close()
 
 
+def _load_authorities(context: ssl.SSLContext | None) -> frozenset[bytes]:
+    return context.load_authorities() if isinstance(context, ReloadingContext) else frozenset()
+
+
+def _close_untrusted_peers(peers: PeerSet, context: ssl.SSLContext) -> None:
+    """Repeats until the listener closes, since TLS verifies a certificate only at the handshake.
+
+    The ssl module does not name a connection's authority, so any that a removed one may have
+    admitted is closed. A client with a valid certificate reconnects.
+    """
+    if peers.is_closed:
+        return
+    loop = asyncio.get_running_loop()
+    loop.call_later(TRUST_CHECK_INTERVAL_S, _close_untrusted_peers, peers, context)
+    if peers:
+        authorities, now = _load_authorities(context), loop.time()
+        untrusted = [
+            peer for peer in peers if now >= peer.expires_at or not peer.authorities <= authorities
+        ]
+        for peer in untrusted:
+            peer.close()
+        if untrusted:
+            count = len(untrusted)
+            _log.info("closed %d connections of an expired certificate or removed authority", count)
+
+
 async def serve(
     listening_socket: socket.socket,
     handler: Handler,
@@ -298,9 +334,15 @@ async def serve(
 ) -> Listener:
     """Serve `handler` on a duplicate of `listening_socket`; `context` is None for a Unix socket."""
     peers = PeerSet()
-    create_peer = functools.partial(Peer, handler, peers, inline_handler)
+
+    def create_peer() -> Peer:
+        peer = Peer(handler, peers, inline_handler)
+        peer.authorities = _load_authorities(context)
+        return peer
+
     if context is not None:
         acceptor = Acceptor(listening_socket, create_peer, context, HANDSHAKE_TIMEOUT_S)
+        _close_untrusted_peers(peers, context)
         return Listener(acceptor, peers)
     server = await asyncio.get_running_loop().create_server(
         create_peer, sock=listening_socket.dup(), backlog=socket.SOMAXCONN

@@ -23,6 +23,7 @@ class ReloadingContext(ssl.SSLContext):
         self._load = load
         self._contents = files.load_contents()
         self._delegate = load(self._contents)
+        self._authorities: tuple[ssl.SSLContext | None, frozenset[bytes]] = None, frozenset()
         self._alpn_protocols: list[str] = []
         self._lock = threading.Lock()  # Migration streams connect from their own threads.
 
@@ -30,6 +31,12 @@ class ReloadingContext(ssl.SSLContext):
         with self._lock:
             self._alpn_protocols = list(alpn_protocols)
             self._delegate.set_alpn_protocols(self._alpn_protocols)
+
+    def load_authorities(self) -> frozenset[bytes]:
+        """Return the certificates of the authorities that the next handshake trusts."""
+        if (delegate := self._get_delegate()) is not self._authorities[0]:
+            self._authorities = delegate, frozenset(delegate.get_ca_certs(binary_form=True))
+        return self._authorities[1]
 
     def wrap_bio(self, *arguments: Any, **keywords: Any) -> ssl.SSLObject:
         return self._get_delegate().wrap_bio(*arguments, **keywords)

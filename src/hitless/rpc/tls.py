@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import logging
+import math
 import os
 import ssl
 import weakref
@@ -213,3 +214,9 @@ def get_identity(connection: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     certificate = connection.getpeercert() or {}
     subject = {name[0][0]: name[0][1] for name in certificate.get("subject", ())}
     return Identity(subject.get("commonName", ""), subject.get("organizationalUnitName", ""))
+
+
+def get_expiry_time(connection: ssl.SSLObject | ssl.SSLSocket) -> float:
+    """Return the Unix time at which the other end's certificate expires. Infinite without one."""
+    not_after = (connection.getpeercert() or {}).get("notAfter")
+    return ssl.cert_time_to_seconds(str(not_after)) if not_after else math.inf

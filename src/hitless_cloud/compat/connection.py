@@ -119,6 +119,19 @@ class ConductorConnection:
         """Raises RegistrationRefusedError or OSError. A timeout makes the conductor a suspect."""
         return await self._call_on(await self.get_peer(), method, body, version, timeout_s)
 
+    def get_call_timeout_s(self, peer: Peer) -> float:
+        return CALL_TIMEOUT_S
+
+    def is_transferring(self) -> bool:
+        """Return whether a slow frame is advancing, behind which a heartbeat's reply waits."""
+        return self._peer is not None and self._peer.get_progress_age_s() < HEARTBEAT_INTERVAL_S
+
+    def post_heartbeat(self, heartbeat: Heartbeat) -> None:
+        """Send `heartbeat` on the open connection, and ignore its reply."""
+        if self._peer is not None:
+            immediate = msgspec.structs.replace(heartbeat, known_epoch=-1)
+            self._peer.send_request("heartbeat", msgspec.msgpack.encode(immediate))
+
     def record_heartbeat_reply(self) -> None:
         """The database's outage is over, so the next isolated conductor is left at once."""
         self._next_isolated_switch_at = 0.0

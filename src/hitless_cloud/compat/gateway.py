@@ -23,6 +23,7 @@ from hitless_cloud.compat.membership import (
     VersionState,
 )
 from hitless_cloud.compat.registry import Registry, RegistryIsolatedError
+from hitless_cloud.compat.validation import HeartbeatValidator, check_incarnation
 
 # Requests with this prefix change nothing, so an idle successor may send them unregistered.
 READ_ONLY_PREFIX = "Watch"
@@ -33,15 +34,6 @@ _heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
 _host_heartbeat_decoder = msgspec.msgpack.Decoder(HostHeartbeat)
 
 
-def _is_owner(node: str, incarnation: str) -> bool:
-    return incarnation.partition(":")[0] == node
-
-
-def _check_owner(node: str, incarnation: str) -> None:
-    if "\0" in incarnation or not _is_owner(node, incarnation):  # NUL would fail a whole batch.
-        raise RemoteError("refused", f"incarnation {incarnation!r} is not one of node {node}")
-
-
 class MembershipGateway:
     def __init__(self, database: Database, session: HeartbeatSession | None = None) -> None:
         # Gets a network node's epoch that exceeds this process's. A host's is not trusted.
@@ -49,6 +41,7 @@ class MembershipGateway:
         self._database = database
         self._registry = Registry(database, session)
         self._incarnations: weakref.WeakKeyDictionary[Peer, str] = weakref.WeakKeyDictionary()
+        self._validator = HeartbeatValidator()
         self._waiting_peers: set[Peer] = set()
         self._pending_counts = weakref.WeakKeyDictionary[Peer, int]()  # Of HostHeartbeats.
 
@@ -73,22 +66,20 @@ class MembershipGateway:
             return True
         if frame.method != "heartbeat" or frame.version or peer in self._waiting_peers:
             return False
+        if peer.identity is None:
+            return False
         try:
             heartbeat = _heartbeat_decoder.decode(frame.body)
-        except (ValueError, RecursionError):
-            return False
-        if peer.identity is None or not _is_owner(peer.identity.name, heartbeat.incarnation):
+            self._validator.check_heartbeat(peer.identity.name, heartbeat)
+        except (ValueError, RecursionError, RemoteError):
             return False
         self._waiting_peers.add(peer)
         # A network node infers its isolation from the age of the last reply.
         is_host = peer.identity.role == "host"
         interval_s = host_interval_s if is_host else HEARTBEAT_INTERVAL_S
-        known_epoch = heartbeat.known_epoch
-        if (
-            peer.identity.role == "network"
-            and self._registry.get_known_epoch() < known_epoch < 1 << 63
-        ):
-            self.on_newer_epoch(known_epoch)
+        is_newer = heartbeat.known_epoch > self._registry.get_known_epoch()
+        if is_newer and peer.identity.role == "network":
+            self.on_newer_epoch(heartbeat.known_epoch)
         self._registry.record_heartbeat(
             heartbeat, interval_s * MEMBER_TIMEOUT_RATIO if is_host else None
         )
@@ -113,7 +104,7 @@ class MembershipGateway:
         if role != "host":
             raise RemoteError("refused", f"HostHeartbeat needs the role host, not {peer.identity}")
         for heartbeat in request.heartbeats:
-            _check_owner(node, heartbeat.incarnation)
+            self._validator.check_heartbeat(node, heartbeat)
         if self._pending_counts.get(peer, 0) >= _MAX_PENDING_HEARTBEAT_COUNT:
             raise RemoteError("overloaded", "this connection has too many unanswered heartbeats")
         self._pending_counts[peer] = self._pending_counts.get(peer, 0) + 1
@@ -171,7 +162,7 @@ class MembershipGateway:
     async def _serve_membership(self, peer: Peer, frame: Frame) -> bytes:
         try:
             return msgspec.msgpack.encode(await self._dispatch(peer, frame))
-        except (RegistrationRefusedError, msgspec.DecodeError) as error:
+        except (RegistrationRefusedError, msgspec.DecodeError, UnicodeError) as error:
             raise RemoteError("refused", str(error)) from None
         except RegistryIsolatedError as error:
             raise RemoteError("isolated", str(error)) from None
@@ -181,17 +172,17 @@ class MembershipGateway:
         match frame.method:
             case "heartbeat":
                 heartbeat = msgspec.msgpack.decode(frame.body, type=Heartbeat)
-                _check_owner(node, heartbeat.incarnation)
+                self._validator.check_heartbeat(node, heartbeat)
                 timeout_s = MEMBER_TIMEOUT_S if role == "host" else None
                 return await self._registry.send_heartbeat(heartbeat, timeout_s)
             case "identify":  # A relay repeats it, so no await may precede this or its use above.
                 incarnation = msgspec.msgpack.decode(frame.body, type=str)
-                _check_owner(node, incarnation)
+                check_incarnation(node, incarnation)
                 self._incarnations[peer] = incarnation
                 return None
             case "register":
                 registration = msgspec.msgpack.decode(frame.body, type=Registration)
-                _check_owner(node, registration.incarnation)
+                check_incarnation(node, registration.incarnation)
                 if (registration.node.name, registration.node.role) != (node, role):
                     raise RemoteError(
                         "refused",
@@ -202,7 +193,7 @@ class MembershipGateway:
                     return await self._registry.register(registration)
             case "retire":
                 incarnation = msgspec.msgpack.decode(frame.body, type=Retirement).incarnation
-                _check_owner(node, incarnation)
+                check_incarnation(node, incarnation)
                 async with self._database.admit_request(MEMBERSHIP_QUEUE_TIMEOUT_S):
                     await self._registry.retire(Retirement(node, incarnation))
                 return None

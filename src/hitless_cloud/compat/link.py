@@ -29,6 +29,7 @@ from hitless_cloud.compat.membership import (
 from hitless_cloud.compat.relay import Relay, RelayedConnection
 
 ReplyT = TypeVar("ReplyT")
+REPETITION_INTERVAL_S = 1.25 * HEARTBEAT_INTERVAL_S
 _RETRYABLE_CODES = ("unavailable", "overloaded", "unregistered")
 
 
@@ -54,13 +55,30 @@ class _RemoteRegistry:
         await self._call("retire", retirement)
 
     async def send_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
-        if self.relay is None:
-            [reply] = await self._send_heartbeats([heartbeat])
-        else:
-            reply = await self.relay.exchange_heartbeats(heartbeat, self._send_heartbeats)
+        self._schedule_repetition(heartbeat)
+        try:
+            if self.relay is None:
+                [reply] = await self._send_heartbeats([heartbeat])
+            else:
+                reply = await self.relay.exchange_heartbeats(heartbeat, self._send_heartbeats)
+        finally:
+            self._repetition.cancel()
         self.answered_at = time.monotonic()
         self._direct.record_heartbeat_reply()
         return reply
+
+    def _schedule_repetition(self, heartbeat: Heartbeat) -> None:
+        loop = asyncio.get_running_loop()
+        self._repetition = loop.call_later(
+            REPETITION_INTERVAL_S, self._repeat_heartbeats, heartbeat
+        )
+
+    def _repeat_heartbeats(self, own: Heartbeat) -> None:
+        """Only while a large frame delays the reply. An overloaded conductor gets no more work."""
+        if self._direct.is_transferring():
+            for heartbeat in own, *(self.relay.take_heartbeats() if self.relay else ()):
+                self._direct.post_heartbeat(heartbeat)
+        self._schedule_repetition(own)
 
     async def _send_heartbeats(self, heartbeats: Sequence[Heartbeat]) -> list[HeartbeatReply]:
         try:
@@ -139,7 +157,8 @@ class ConductorLink(Member):
             if self.fenced.is_set():
                 await asyncio.Event().wait()
             try:
-                return await self.call_peer(await self._route.get_peer(), request)
+                peer = await self._route.get_peer()
+                return await self.call_peer(peer, request, self._route.get_call_timeout_s(peer))
             except RemoteError as error:
                 if error.code in _RETRYABLE_CODES:
                     raise ConnectionError(str(error)) from None

@@ -53,6 +53,7 @@ class Member:
         self._pin_counts: collections.Counter[int] = collections.Counter()
         self._unpinned = Signal()
         self._registered = False
+        self._repair: asyncio.Task[None] | None = None
         self._tasks = TaskSet()
 
     @property
@@ -125,13 +126,18 @@ class Member:
             if reply.status == "fenced":
                 self._fence("an operator removed this member")
             elif reply.status == "unregistered" and was_registered:
-                await self._register_again()
+                self._start_repair()
             if self._get_acknowledged_epoch() < self._state.epoch:
                 await self._unpinned.wait(HEARTBEAT_INTERVAL_S)
 
     def _build_heartbeat(self) -> Heartbeat:
         incarnation = self.registration.incarnation
         return Heartbeat(incarnation, self._state.epoch, self._get_acknowledged_epoch())
+
+    def _start_repair(self) -> None:
+        """Heartbeats continue meanwhile, since a relay's carry those of its neighbours."""
+        if self._repair is None or self._repair.done():
+            self._repair = self._tasks.spawn(self._register_again())
 
     async def _register_again(self) -> None:
         """Repair an entry that the delayed registration of a dead predecessor replaced."""

@@ -27,6 +27,7 @@ from hitless_cloud.compat.membership import (
     Retirement,
     VersionState,
 )
+from hitless_cloud.compat.validation import check_registration
 
 REGISTRY_LOCK = 0x6869_746C
 VERSION_CHANNEL = "version_state"
@@ -34,6 +35,7 @@ STATE_SQL = "SELECT epoch, cap, floor, contracted FROM version_state"
 _FLUSH_INTERVAL_S = 0.5
 _MIN_FLUSH_INTERVAL_S = 0.02
 _MAX_STATE_AGE_S = 3.0
+_MAX_UNREGISTERED_COUNT = 100_000
 _REPLY_SLOT_S = 0.02  # Heartbeats that are due in one slot share a timer and a wake-up.
 
 _REGISTER_SQL = f"""
@@ -122,6 +124,8 @@ class Registry:
         self._acknowledged_epochs: dict[str, int] = {}
         self._tasks = TaskSet()
         self._tasks.spawn(self._flush_heartbeats())
+        if session is not None:
+            self._tasks.spawn(session.run_clock())
         database.listen(VERSION_CHANNEL, self._handle_notification)
 
     async def close(self) -> None:
@@ -131,6 +135,7 @@ class Registry:
                 await self._session.close()
 
     async def register(self, registration: Registration) -> VersionState:
+        check_registration(registration)
         try:
             state = await _run_registration(self._database.execute_with_barrier, registration)
         except RegistrationRefusedError:
@@ -179,9 +184,10 @@ class Registry:
         """With `session_timeout_s`, this process's session keeps the member reachable that long."""
         incarnation, epoch = heartbeat.incarnation, heartbeat.acknowledged_epoch
         session = None if session_timeout_s is None else self._session
-        if session is None or incarnation not in session:
+        if session is None or incarnation not in session or not session.is_effective:
             self._unrefreshed.add(incarnation)
-        if session is None or session.record_heartbeat(heartbeat, session_timeout_s or 0):
+        is_check_due = session and session.record_heartbeat(heartbeat, session_timeout_s or 0)
+        if is_check_due or incarnation in self._unrefreshed:
             self._received[incarnation] = epoch
             if self._acknowledged_epochs.setdefault(incarnation, epoch) < epoch:
                 self._acknowledged_epochs[incarnation] = epoch
@@ -249,7 +255,11 @@ class Registry:
         )
         self._refreshed_at = time.monotonic()
         self._unregistered.difference_update(received)
+        if len(self._unregistered) > _MAX_UNREGISTERED_COUNT:  # A live one is found again.
+            self._unregistered.clear()
         self._unregistered.update(unregistered)
+        for incarnation in unregistered:
+            self._acknowledged_epochs.pop(incarnation, None)
         self._fenced.update(fenced)
         if self._session is not None:  # The next heartbeat shows that an acknowledgement is stored.
             unsettled = {*unregistered, *unacknowledged}

@@ -12,6 +12,7 @@ import dataclasses
 import os
 import random
 import socket
+import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
@@ -25,6 +26,7 @@ from hitless_cloud.compat.connection import (
     ConductorConnection,
 )
 from hitless_cloud.compat.membership import (
+    MEMBER_TIMEOUT_S,
     Heartbeat,
     HeartbeatReply,
     HostHeartbeat,
@@ -39,6 +41,9 @@ CONNECT_TIMEOUT_S = 1.0
 RETURN_INTERVAL_RANGE_S = (1.0, 3.0)
 # Shorter than a member's timeout, which then tells a stalled relay from a slow conductor.
 MAX_REPLY_DELAY_S = 1.5
+# The relay forwards only complete replies, so a member sees no progress of a slow one. The relay
+# times the conductor's answer itself, and a member's heartbeats detect a stalled relay.
+RELAYED_CALL_TIMEOUT_S = 3600.0
 # For the members' next heartbeats, which follow each reply within a millisecond on an idle host.
 _COLLECTION_TIMEOUT_S = 0.1
 _heartbeat_decoder = msgspec.msgpack.Decoder(Heartbeat)
@@ -56,6 +61,7 @@ def get_relay_path(node: NodeDescription, codec: Codec, runtime_directory: str) 
 class _RelayedMember:
     incarnation: str
     unsent: Heartbeat | None = None
+    heard_at: float = 0
     unanswered: tuple[Frame, asyncio.TimerHandle] | None = None  # Its last heartbeat.
     status: MemberStatus = "registered"
     calls: dict[int, asyncio.Task[None]] = dataclasses.field(default_factory=dict)
@@ -93,12 +99,7 @@ class Relay:
             self._collected.clear()
             await wait_for_event(self._collected, _COLLECTION_TIMEOUT_S)
             self._expected.clear()
-        self._members = {
-            peer: member for peer, member in self._members.items() if not peer.closed.is_set()
-        }
-        heard = [(member, member.unsent) for member in self._members.values() if member.unsent]
-        for member, _ in heard:
-            member.unsent = None
+        heard = self._take_unsent()
         try:
             own_reply, *replies = await send([own, *(heartbeat for _, heartbeat in heard)])
         except OSError:
@@ -114,6 +115,22 @@ class Relay:
                 self._answer_heartbeat(peer, member)
                 self._expected.add(peer)
         return own_reply
+
+    def take_heartbeats(self) -> list[Heartbeat]:
+        """Return those that have arrived during an exchange. The caller sends them."""
+        return [heartbeat for _, heartbeat in self._take_unsent()]
+
+    def _take_unsent(self) -> list[tuple[_RelayedMember, Heartbeat]]:
+        """One that an outage has kept for a member's timeout would revive a member that hangs."""
+        for peer in [peer for peer in self._members if peer.closed.is_set()]:
+            for call in self._members.pop(peer).calls.values():
+                call.cancel()
+        heard, oldest_time = [], time.monotonic() - MEMBER_TIMEOUT_S
+        for member in self._members.values():
+            if member.unsent and member.heard_at > oldest_time:
+                heard.append((member, member.unsent))
+            member.unsent = None
+        return heard
 
     def _accept_request(self, peer: Peer, frame: Frame) -> bool:
         """An inline handler: a heartbeat needs no task, and a call can be abandoned at once."""
@@ -162,6 +179,7 @@ class Relay:
         except ValueError as error:
             peer.send_reply(frame, RemoteError("refused", f"invalid Heartbeat: {error}"))
             return
+        member.heard_at = time.monotonic()
         self._answer_heartbeat(peer, member)  # One that its sender has abandoned.
         loop = asyncio.get_running_loop()
         timer = loop.call_later(MAX_REPLY_DELAY_S, self._answer_heartbeat, peer, member)
@@ -204,6 +222,9 @@ class RelayedConnection:
                 if self._relay_peer is None:
                     self._leave_relay()
         return self._relay_peer or await self._direct.get_peer()
+
+    def get_call_timeout_s(self, peer: Peer) -> float:
+        return RELAYED_CALL_TIMEOUT_S if peer is self._relay_peer else CALL_TIMEOUT_S
 
     async def call_registry(self, method: str, body: bytes) -> bytes:
         if (peer := await self.get_peer()) is not self._relay_peer:

@@ -56,7 +56,7 @@ async def _ask_node_agents(
 
     async def ask_node_agent(member: tuple[str, ...]) -> None:
         node, component, incarnation = member
-        with contextlib.suppress(NodeUnreachableError, NodeRefusedError):
+        with contextlib.suppress(NodeUnreachableError, NodeRefusedError, ValueError):
             status = await nodes.get_status(node)
             if all(process.incarnation != incarnation for process in status.processes):
                 exited.append(incarnation)
@@ -64,8 +64,10 @@ async def _ask_node_agents(
                 argument = msgspec.msgpack.encode(state)
                 reply = await nodes.query(node, component, VERSION_QUERY, argument)
                 heartbeat = msgspec.msgpack.decode(reply, type=Heartbeat)
-                if heartbeat.acknowledged_epoch >= state.epoch:
-                    acknowledged.append(heartbeat.incarnation)
+                # Another process may have answered, and a node may name another node's member.
+                is_own = heartbeat.incarnation == incarnation
+                if is_own and heartbeat.acknowledged_epoch >= state.epoch:
+                    acknowledged.append(incarnation)
 
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(TIMEOUT_S):

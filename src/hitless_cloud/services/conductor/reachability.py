@@ -2,7 +2,7 @@
 
 The members of a lost conductor reconnect at once. At thousands of hosts their handshakes take
 longer than the 5 s for which a heartbeat counts, so its absence says nothing about the host.
-Only releases 1 to 4 need this, since their schemas have no heartbeat sessions.
+Only the schemas of releases 1 to 4 need this, since they have no heartbeat sessions.
 """
 
 import asyncio

@@ -54,8 +54,12 @@ class AgentServer:
         )
         self._pacer = HeartbeatPacer(self.listener)
         self._tasks.spawn(self._pacer.follow_lag())
-        if session is None:
-            self._tasks.spawn(extend_reachability(database, self.listener.get_queue_delay_s))
+
+        def get_queue_delay_s() -> float:
+            """A session covers the time of a reconnection."""
+            return 0 if session and session.is_effective else self.listener.get_queue_delay_s()
+
+        self._tasks.spawn(extend_reachability(database, get_queue_delay_s))
 
     async def stop(self) -> None:
         """Close every connection: requests are idempotent, and agents repeat them."""

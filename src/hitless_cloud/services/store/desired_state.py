@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hitless.database.client import Database
 from hitless.rpc.batcher import Batcher
 from hitless_cloud.compat.gateway import REQUEST_QUEUE_TIMEOUT_S
+from hitless_cloud.compat.validation import is_unicast_address
 from hitless_cloud.services.messages import (
     HostState,
     Port,
@@ -268,7 +269,7 @@ async def load_route_state(
     )
     state = msgspec.json.decode(content, type=RouteState)
     if len(state.routes) < ROUTE_PAGE_SIZE:
-        return state
+        return replace(state, routes=_withdraw_invalid_routes(state.routes))
     page = await load_route_page(database, after_revision, "0.0.0.0/0")
     routes = list(page.routes)
     while page.has_more and not accepts_pages:
@@ -283,5 +284,15 @@ async def load_route_page(
     content = await database.fetch_value(
         _ROUTE_PAGE_SQL, after_revision, ROUTE_PAGE_SIZE, after_address
     )
-    routes = msgspec.json.decode(content, type=tuple[Route, ...])
+    routes = _withdraw_invalid_routes(msgspec.json.decode(content, type=tuple[Route, ...]))
     return RouteState(after_revision, routes, has_more=len(routes) == ROUTE_PAGE_SIZE)
+
+
+def _withdraw_invalid_routes(routes: tuple[Route, ...]) -> tuple[Route, ...]:
+    """A conductor of hitless 0.3.0 registers any `tunnel_address`, which would fail the reply."""
+    addresses = {route.tunnel_address for route in routes}
+    invalid = {address for address in addresses if address and not is_unicast_address(address)}
+    return tuple(
+        replace(route, tunnel_address="") if route.tunnel_address in invalid else route
+        for route in routes
+    )

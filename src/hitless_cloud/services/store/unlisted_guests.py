@@ -107,9 +107,9 @@ async def fetch_final_phase(database: Database, host: str, migration_id: str) ->
 def _check_spec(report: UnlistedGuest, network: NetworkConfig) -> GuestSpec | None:
     if (spec := report.spec) is None:
         return None
-    uuid.UUID(spec.volume.volume_id)
     if not (
-        spec.guest_id == report.guest_id
+        spec.guest_id == str(uuid.UUID(report.guest_id))
+        and spec.volume.volume_id == str(uuid.UUID(spec.volume.volume_id))
         and ipaddress.IPv4Address(spec.address) in ipaddress.IPv4Network(network.private_network)
         and 0 < spec.memory_mib <= MAX_MEMORY_MIB
         and 0 < spec.volume.size_gb < 1 << 31
