@@ -17,13 +17,17 @@ held only volumes that were not deleted.
 - A recovery holds deleted volumes too, and withdraws their erasures. A reported guest takes its deleted volume to
   `hitless:unlisted`.
 - No erasure is assigned while every network node is unreachable, since a restore could not have shown.
+- The API serves until the first network node reaches a conductor, and retried creates arrive just then. So control
+  services that start while no network node is reachable skip a sixteenth to an eighth of the addresses. Refusing those
+  creates instead would lengthen the outage of every power cycle.
 
-**Cost.** Erasures wait for a reachable network node, and after a restore for every host's report. No format changes.
+**Cost.** Addresses jump after a restart of all control nodes. Erasures wait for a reachable network node, and after a restore for every host's report. No format changes.
 
-**Left.** The API serves a restored database until the first network node reaches a conductor. A create in that time can
-take the address of a lost guest, which is then cut off. A restore does not show if every network agent has restarted
+**Left.** An agent's first requests on a new connection can precede the recovery, in a version that the conductor refuses.
+It repeats them. `history/03` counts those, 6 instead of 1,215, and so still fails. A restore does not show if every network agent has restarted
 too. The restored conductors detect it, so a snapshot with the code of 0.3.0 does not.
 
 **Tests.** `test_restore_from_before_an_activation_shows_in_a_members_epoch`,
+`test_services_that_start_before_a_restore_could_show_skip_addresses_once`,
 `test_volume_that_is_deleted_before_a_restore_shows_stays_with_its_guest` and
 `test_no_volume_is_erased_while_no_network_node_could_reveal_a_restore`.

@@ -754,3 +754,18 @@ async def test_no_volume_is_erased_while_no_network_node_could_reveal_a_restore(
 
     await cloud.database.execute("UPDATE members SET exited = false")
     assert await wait_until(lambda: list_erased_volume_ids(cloud, host)) == [volume_id]
+
+
+@pytest.mark.parametrize("is_heard", [True, False])
+async def test_services_that_start_before_a_restore_could_show_skip_addresses_once(cloud, is_heard):
+    await cloud.add_node("network-0", "network")
+    await cloud.database.execute(
+        "UPDATE members SET exited = $1 WHERE node = 'network-0'", not is_heard
+    )
+    await cloud.database.execute("UPDATE heartbeats SET received_at = now() + interval '30 s'")
+
+    for _ in range(3):
+        await cloud.api.history.initialize_history()
+
+    third_octet = int((await cloud.create_server())["address"].split(".")[2])
+    assert third_octet in ([0] if is_heard else range(16, 33))

@@ -11,6 +11,7 @@ import asyncio
 import contextlib
 import ipaddress
 import logging
+import random
 import time
 
 from hitless.database.client import Connection, Database
@@ -93,6 +94,18 @@ _REBASE_HOST_STATEMENTS = (
     "UPDATE node_state SET desired_revision = greatest(desired_revision, $1) WHERE name = $2",
 )
 _SKIP_ADDRESSES_SQL = "SELECT setval('address_counter', nextval('address_counter') + $1)"
+# Until then, a restore of all control nodes cannot have shown.
+IS_NETWORK_NODE_HEARD_SQL = """coalesce((
+    SELECT bool_or(reachable) FROM member_status JOIN nodes ON name = node
+    WHERE role = 'network' AND NOT removed), true)"""
+# The row in `heartbeats`, which names no member, makes the services that start together skip once.
+_SKIP_DOUBTFUL_ADDRESSES_SQL = f"""
+WITH claimed AS (
+    INSERT INTO heartbeats AS h SELECT 'skipped addresses', now()
+    WHERE NOT {IS_NETWORK_NODE_HEARD_SQL}
+    ON CONFLICT (incarnation) DO UPDATE SET received_at = now()
+    WHERE abs(extract(epoch FROM now() - h.received_at)) > 60 RETURNING 1)
+{_SKIP_ADDRESSES_SQL} FROM claimed"""
 _END_RECOVERY_SQL = """
 WITH ended AS (
     UPDATE database_history SET is_recovering = false
@@ -177,8 +190,15 @@ class HistoryMonitor:
         self._started_at = self._host_missed_at = 0.0
 
     async def initialize_history(self) -> None:
-        """Record the identity of a new cloud's database."""
+        """Record the identity of a new cloud's database, and allow for an unnoticed restore.
+
+        The API serves before such a restore shows, and the lost guests have the next addresses.
+        The lost commits may contain such a skip too, so its length is random.
+        """
         await self._database.execute(_INITIALIZE_SQL)
+        address_count = ipaddress.IPv4Network(self._private_network).num_addresses
+        skipped_count = random.randint(address_count // 16, address_count // 8)
+        await self._database.execute(_SKIP_DOUBTFUL_ADDRESSES_SQL, skipped_count)
 
     async def follow_history(self) -> None:
         while True:

@@ -49,13 +49,10 @@ _ASSIGN_HOSTS_SQL = """
 UPDATE guests SET host = placement.host, state = 'starting', unrouted_since = now()
 FROM unnest($1::uuid[], $2::text[]) placement (id, host) WHERE guests.id = placement.id"""
 
-# After a physical restore only a network node reveals the lost commits, whose guests may use them.
-_IS_NETWORK_NODE_HEARD = """coalesce((
-    SELECT bool_or(reachable) FROM member_status JOIN nodes ON name = node
-    WHERE role = 'network' AND NOT removed), true)"""
+# The guests of lost commits that no network node has revealed yet may use them.
 _ASSIGN_VOLUMES_SQL = f"""
 UPDATE volumes SET erasing_host = ($1::text[])[1 + floor(random() * cardinality($1))]
-WHERE {_IS_NETWORK_NODE_HEARD} AND id = ANY (ARRAY(
+WHERE {history.IS_NETWORK_NODE_HEARD_SQL} AND id = ANY (ARRAY(
     SELECT id FROM {_UNASSIGNED_VOLUMES} LIMIT {BATCH_SIZE} FOR NO KEY UPDATE SKIP LOCKED))
 RETURNING erasing_host"""
 
