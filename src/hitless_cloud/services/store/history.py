@@ -98,7 +98,7 @@ _SKIP_ADDRESSES_SQL = "SELECT setval('address_counter', nextval('address_counter
 IS_NETWORK_NODE_HEARD_SQL = """coalesce((
     SELECT bool_or(reachable) FROM member_status JOIN nodes ON name = node
     WHERE role = 'network' AND NOT removed), true)"""
-# The row in `heartbeats`, which names no member, makes the services that start together skip once.
+# Services that start together skip once: until this row, which names no member, has expired.
 _SKIP_DOUBTFUL_ADDRESSES_SQL = f"""
 WITH claimed AS (
     INSERT INTO heartbeats AS h SELECT 'skipped addresses', now()
