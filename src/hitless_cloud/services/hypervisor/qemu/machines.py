@@ -13,7 +13,7 @@ import signal
 import socket
 import stat
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import cast
 
@@ -34,6 +34,7 @@ from hitless_cloud.services.hypervisor.launching import execute_command
 from hitless_cloud.services.hypervisor.packet_programs import GUEST_MAC
 from hitless_cloud.services.hypervisor.qemu import ethernet, ram_size
 from hitless_cloud.services.hypervisor.qemu.monitor import Monitor
+from hitless_cloud.services.hypervisor.qemu.retained_channels import ChannelDrain
 from hitless_cloud.services.messages import GuestSpec
 
 NETWORK_DEVICE_PATH = "/machine/peripheral/nic/virtio-backend"
@@ -46,7 +47,8 @@ _BASE_ARGUMENTS = (
     *("-chardev", f"socket,id=monitor,fd={CONTROL_DESCRIPTOR}", "-qmp", "chardev:monitor"),
 )
 # Shutting it down fails a migration. In QEMU 7.2, "migrate_cancel" can run while the final save
-# deactivates the disks, and the guest then resumes without them, which aborts QEMU.
+# deactivates the disks, and the guest then resumes without them, which aborts QEMU. This includes
+# the multifd channels, which must not fail; see `retained_channels.py`.
 _MIGRATION_CHANNEL = {"instances": [{"type": "migration"}]}
 _FATAL_STATUSES = ("internal-error", "shutdown")  # Only a reset leaves these run states.
 _STATUS_DELAY_S = 0.5  # Keeps the query out of a migration's pause.
@@ -216,10 +218,18 @@ class MachineTable(GuestTable):
             self.discard_emulator(machine, previous)
             await machine.connect_kernel_path()
 
-    def continue_machine(self, machine: VirtualMachine) -> None:
-        """End a migration in any state, and run the guest in its present process."""
+    def continue_machine(
+        self, machine: VirtualMachine, multifd_channels: Iterable[socket.socket] = ()
+    ) -> None:
+        """End a migration in any state, and run the guest in its present process.
+
+        The caller must fail the main channel of a migration that uses multifd.
+        """
         if machine.continuation is None or machine.continuation.done():
-            machine.continuation = self.tasks.spawn_isolated(self._continue(machine))
+            drain = ChannelDrain(machine, machine.monitor)
+            machine.continuation = self.tasks.spawn_isolated(self._continue(machine, drain))
+            machine.continuation.add_done_callback(lambda _: drain.close())
+            drain.add_channels(multifd_channels)
 
     def store_spare(self, machine: VirtualMachine, emulator: Emulator) -> None:
         """Store `machine`, with `emulator` as the process that a recovery must kill."""
@@ -277,18 +287,21 @@ class MachineTable(GuestTable):
         finally:
             self._close_emulator(emulator)
 
-    async def _continue(self, machine: VirtualMachine) -> None:
+    async def _continue(self, machine: VirtualMachine, drain: ChannelDrain) -> None:
         # QEMU refuses "cont" while it finishes a migration, and may stop the guest after it.
         start_time = time.monotonic()
         while machine.state == "running" and not machine.deleting:
             await self.poller.wait_until_running()
+            drain.start()
             try:
-                machine.monitor.post("yank", _MIGRATION_CHANNEL)
+                if not drain.has_sockets:
+                    machine.monitor.post("yank", _MIGRATION_CHANNEL)
                 migration = await machine.monitor.execute("query-migrate")
                 await machine.monitor.execute("cont")
                 if migration.get("status", "completed") in ENDED_STATUSES:
                     machine.monitor.post("object-del", {"id": FRAME_BUFFER_ID})  # Flushes it.
                     machine.monitor.post("object-del", {"id": FRAME_COUNTER_ID})
+                    drain.release_sockets()
                     return
             except OSError:
                 await self._kill_if_crashed(machine)

@@ -184,8 +184,8 @@ class QemuMethod:
             raise
         finally:
             if machine.state != "departed":
-                sender.cancel()
-                upload.break_channels()
+                sender.cancel(upload.multifd_channels)
+                upload.break_main_channel()
                 uploading.cancel()
                 await asyncio.gather(uploading, return_exceptions=True)
 

@@ -42,12 +42,13 @@ class Monitor:
         self._handlers: list[EventHandler] = []
         poller.register(connection.fileno(), self._receive)
 
-    def post(self, command: str, arguments: dict[str, Any] | None = None) -> None:
+    def post(
+        self, command: str, arguments: dict[str, Any] | None = None, descriptors: Sequence[int] = ()
+    ) -> None:
         """Queue `command` and ignore its outcome. QEMU executes commands in order."""
+        request = {"execute": command, "arguments": arguments or {}}
         with contextlib.suppress(OSError):
-            self._connection.send(
-                msgspec.json.encode({"execute": command, "arguments": arguments or {}})
-            )
+            socket.send_fds(self._connection, [msgspec.json.encode(request)], descriptors)
 
     async def execute(
         self, command: str, arguments: dict[str, Any] | None = None, descriptors: Sequence[int] = ()

@@ -27,10 +27,12 @@ class Multifd(NamedTuple):
     # Otherwise the main channel names each zero page in 8 bytes, and the destination's one thread
     # allocates it. That thread can then be seconds behind when the guest stops.
     has_zero_ranges: bool = False
+    listener: socket.socket | None = None  # The hypervisor's, if QEMU is the source.
 
     @property
     def uri(self) -> str:
-        return f"tcp:{_HOST}:{self.port}"
+        host = _HOST if self.listener is None else self.listener.getsockname()[0]
+        return f"tcp:{host}:{self.port}"
 
 
 def prepare_loopback(guest: Guest) -> None:
@@ -39,14 +41,6 @@ def prepare_loopback(guest: Guest) -> None:
         connection.execute(netlink.build_link_change(_LOOPBACK_INDEX, up=True))
         for name in ("tcp_rmem", "tcp_wmem"):
             Path("/proc/sys/net/ipv4", name).write_text(_BUFFER_SIZES)
-
-
-def create_listener(guest: Guest) -> socket.socket:
-    """Return a non-blocking socket that the QEMU process of `guest` can connect to."""
-    with enter_network_namespace(guest.pidfd):
-        listener = socket.create_server((_HOST, 0))
-    listener.setblocking(False)
-    return listener
 
 
 def connect_channel(guest: Guest) -> socket.socket:

@@ -14,7 +14,7 @@ import asyncio
 import contextlib
 import socket
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from typing import Any
 
 from hitless.rpc.tasks import wait_for_event
@@ -31,6 +31,8 @@ from hitless_cloud.services.hypervisor.qemu.machines import (
 from hitless_cloud.services.hypervisor.qemu.monitor import CLOSED_EVENT, Monitor
 from hitless_cloud.services.hypervisor.qemu.multifd import Multifd
 from hitless_cloud.services.hypervisor.qemu.priority import boost_process
+from hitless_cloud.services.hypervisor.qemu.retained_channels import retain_socket
+from hitless_cloud.services.hypervisor.qemu.throttle import CpuThrottle, query_cpu_threads
 
 Channel = socket.socket | Multifd
 
@@ -43,6 +45,7 @@ _STALL_QUERY_INTERVAL_S = 0.01
 _QUEUE_INDEX_MODULUS = 1 << 16
 _UNLIMITED_BYTES_PER_S = 1 << 40  # QEMU's own limiter sends in bursts; the stream sets the pace.
 _DOWNTIME_MS_BY_PASS = {1: 10, 8: 50, 16: 150}  # The longest final copy that QEMU may choose.
+_FIRST_THROTTLED_PASS = 3
 _MAX_PASS_COUNT = 30
 _LAST_PASSES_TIMEOUT_S = 0.5  # QEMU applies a new limit every 100 ms, which can be many passes.
 _REPEAT_BATCH_LENGTH = 256  # Far below the length of the link's queue.
@@ -78,18 +81,18 @@ class Outcome:
             raise ConnectionError(f"QEMU's migration ended with status={self._status}")
 
 
-async def _prepare_channel(
-    monitor: Monitor, channel: Channel, *, local: bool, throttles: bool = False
-) -> str:
+async def _prepare_channel(monitor: Monitor, channel: Channel, *, local: bool) -> str:
     """Return the URI of `channel`."""
     states = {"events": True, "x-ignore-shared": local, "multifd": isinstance(channel, Multifd)}
-    states["auto-converge"] = throttles
+    states["auto-converge"] = False  # An earlier hypervisor may have enabled it.
     capabilities = [{"capability": name, "state": state} for name, state in states.items()]
     await monitor.execute("migrate-set-capabilities", {"capabilities": capabilities})
     if isinstance(channel, Multifd):
         await monitor.execute("migrate-set-parameters", {"multifd-channels": channel.channel_count})
         detection = "multifd" if channel.has_zero_ranges else "legacy"
         monitor.post("migrate-set-parameters", {"zero-page-detection": detection})  # From 9.0 on.
+        if channel.listener is not None:
+            await retain_socket(monitor, channel.listener)
         return channel.uri
     with channel:
         await monitor.execute("getfd", {"fdname": "migration"}, [channel.fileno()])
@@ -148,13 +151,17 @@ class Sender:
         self._passed_count = 0  # The logged frames that had left the buffer at the stop.
         self._has_suspended = self._has_waited_for_disk = False
         self._timeout = asyncio.timeout(None)
+        self._throttle: CpuThrottle | None = None
 
     @contextlib.asynccontextmanager
     async def send_state(self, channel: Channel, *, local: bool) -> AsyncIterator[None]:
         """Make QEMU save to `channel`, which this closes. The block ends at the pause's timeout."""
         with contextlib.closing(FrameCounter()) as self._counter:
-            async with self._save_state(channel, local=local):
-                yield
+            try:
+                async with self._save_state(channel, local=local):
+                    yield
+            finally:
+                self._stop_throttle()
 
     @contextlib.asynccontextmanager
     async def _save_state(self, channel: Channel, *, local: bool) -> AsyncIterator[None]:
@@ -163,14 +170,14 @@ class Sender:
             done, _ = await asyncio.wait([self._machine.continuation], timeout=_STEP_TIMEOUT_S)
             if not done:
                 raise TimeoutError(f"QEMU did not resume the guest in {_STEP_TIMEOUT_S:g} s")
-        percent = int(self.max_throttle_ratio * 100)
-        uri = await _prepare_channel(monitor, channel, local=local, throttles=percent > 0)
+        uri = await _prepare_channel(monitor, channel, local=local)
         limits = {
             "max-bandwidth": _UNLIMITED_BYTES_PER_S,
             "downtime-limit": _DOWNTIME_MS_BY_PASS[1],
         }
-        if percent:  # QEMU applies it once the guest writes faster than the copy.
-            limits |= {"cpu-throttle-initial": percent, "max-cpu-throttle": percent}
+        if self.max_throttle_ratio:
+            thread_ids = await query_cpu_threads(monitor, self._machine.pid)
+            self._throttle = CpuThrottle(self._machine.pid, thread_ids, self.max_throttle_ratio)
         await monitor.execute("migrate-set-parameters", limits)
         await self._wake_guest()
         await self._counter.attach(monitor)
@@ -219,12 +226,16 @@ class Sender:
         """Raise if QEMU has given up, which it may do before it has connected every channel."""
         self._outcome.check_failure()
 
-    def cancel(self) -> None:
+    def cancel(self, multifd_channels: Iterable[socket.socket] = ()) -> None:
         if self.pause_start_time:  # Its query precedes the commands that continue the guest.
             self._table.tasks.spawn_isolated(self._repeat_purged_packets(self._machine.inbound.log))
         self._machine.inbound.set_logging(False)
-        self._table.continue_machine(self._machine)
+        self._table.continue_machine(self._machine, multifd_channels)
         self._machine.release_packets()
+
+    def _stop_throttle(self) -> None:
+        if self._throttle is not None:
+            self._throttle.stop()
 
     @contextlib.asynccontextmanager
     async def _watch_stalls(self) -> AsyncIterator[None]:
@@ -342,8 +353,11 @@ class Sender:
             self.pause_start_time = time.monotonic()
             self._passed_count = self._counter.read_count() - self._first_count
             self._machine.inbound.hold()
+            self._stop_throttle()
             self._timeout.reschedule(now + self._pause_timeout_s)
         elif name == "MIGRATION_PASS" and not self.pause_start_time:
+            if data["pass"] == _FIRST_THROTTLED_PASS and self._throttle is not None:
+                self._throttle.start()
             if downtime_ms := _DOWNTIME_MS_BY_PASS.get(data["pass"]):
                 self._machine.monitor.post(
                     "migrate-set-parameters", {"downtime-limit": downtime_ms}
