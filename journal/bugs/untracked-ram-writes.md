@@ -3,7 +3,7 @@
 **Found by** reading, in a model-run test of the guests (`pwrite`, `madvise`), and shown by a second one, which added a forked child (core/06). A model-run review of the first fix found more ways (fixes-3/01, 04).
 
 **Cause.** Write tracking reads one mapping's page tables. In an experiment on Linux 7.3, `pwrite`, `MADV_REMOVE` and a punched hole left no
-mark there. `MADV_DONTNEED` of whole page tables was reported, also with `CONFIG_PT_RECLAIM`, so that suspicion did not show.
+mark there. `MADV_DONTNEED` of whole page tables was reported, also with `CONFIG_PT_RECLAIM`, so that suspicion did not show; [earlier kernels do lose such writes](freed-page-tables.md).
 
 **Fix.** `untracked.py` notices that such a write may have happened, and the next round copies all RAM. A guest that keeps doing it migrates
 if its RAM fits one pause, and is otherwise `not_migratable`, with the cause.
@@ -33,7 +33,7 @@ the exit of a hypervisor that is killed during a migration takes that much longe
 
 The tracepoint omits 32-bit programs. A kernel without it still migrates, with a warning, as it did before.
 
-**"All RAM" omitted a slice** that held data only during a last round which was then cancelled. That scan resets nothing, so the slice stayed untracked. If `MADV_REMOVE`
+**"All RAM" omitted a slice** (also shown by a model-run test, `migration/01`) that held data only during a last round which was then cancelled. That scan resets nothing, so the slice stayed untracked. If `MADV_REMOVE`
 made it a hole again, no later scan returned it, and the destination kept the old bytes. The tracker now returns such a slice until a reset tracks it.
 
 **Tests.** `test_untracked_writes.py`, `test_stale_memory.py`, `test_change_of_copied_memory_by_a_system_call_reaches_the_destination` and

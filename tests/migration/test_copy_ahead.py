@@ -9,6 +9,7 @@ from hitless_cloud.services.hypervisor.messages import CopyAhead
 from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import Load, connect
 from tests.migration.cluster import Migration, run_cluster
+from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.migration.test_migration import read_sent_size
 from tests.support.waiting import wait_until
 
@@ -88,3 +89,32 @@ async def test_guest_that_stalls_on_its_share_converges_on_the_whole_link(guest_
         assert (await connection.call(Operation.CHECK_MEMORY)).first == 0
         for copy in copies:
             assert (await copy.source.get_report(copy.spec)).migration.status == "copying"
+
+
+async def test_memory_that_is_freed_while_its_copy_idles_arrives_unchanged():
+    """The changes precede the rounds of the idle copy, and its last one follows them."""
+    store = f"ram[{{0}} : {{0}} + {6 * MIB}] = os.urandom({6 * MIB})"
+    discard = f"; ram.madvise(mmap.MADV_DONTNEED, {{0}}, {6 * MIB})"
+    remove = f"ram.madvise(mmap.MADV_REMOVE, {{0}}, {4 * MIB})"
+    digest = "import hashlib; result = hashlib.sha256(ram).hexdigest()"
+    options = {"memory_mib": 256, "link_mib_per_s": 0, "release": 6}
+    async with run_scripted_guest((SHORT_INTERVAL_PATCH, ""), **options) as (cluster, spec):
+        assert await execute(spec, store.format(0)) is None
+        await wait_until_idle(migration := await start_copy_ahead(cluster, spec))
+
+        async def get_copied_mib():
+            return (await migration.source.get_report(spec)).migration.copied_mib
+
+        async def has_copied_change():
+            return await get_copied_mib() > copied_mib + 5
+
+        for offset in (0, 200 * MIB):
+            copied_mib = await get_copied_mib()
+            assert await execute(spec, (store + discard).format(offset)) is None
+            await wait_until(has_copied_change, 120)
+        assert await execute(spec, remove.format(200 * MIB)) is None
+        assert await execute(spec, (store + discard).format(2 * MIB)) is None
+        expected = await execute(spec, digest)
+        await migration.advance("copying")
+        assert (outcome := await migration.finish()).status == "switched", outcome
+        assert await execute(spec, digest) == expected

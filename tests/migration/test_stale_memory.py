@@ -8,6 +8,7 @@ import sys
 
 import pytest
 
+from hitless_cloud.linux import userfaultfd
 from hitless_cloud.linux.sparse_files import find_data
 from hitless_cloud.services.hypervisor.migration.memory import tracking
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
@@ -39,13 +40,15 @@ for line in sys.stdin:
 """
 STORE = "ram[{offset} : {offset} + {size}] = random.randbytes({size})"
 REMOVE = "assert call('madvise', {offset}, {size}, mmap.MADV_REMOVE) == 0"
+DISCARD = "assert call('madvise', {offset}, {size}, mmap.MADV_DONTNEED) == 0"
+PUNCH_HOLE = "libc.punch_hole(memory, {offset}, {size})"
 UNMAP = "assert call('munmap', {offset}, {size}) == 0"
 TRACKED_CHANGES = [
     STORE,
     "ram[{offset} + 200] ^= 1",
     "ram[{offset} : {offset} + {size}] = bytes({size})",
     "bytes(ram[{offset} : {offset} + {size}])",
-    f"{STORE}; assert call('madvise', {{offset}}, {{size}}, mmap.MADV_DONTNEED) == 0",
+    f"{STORE}; {DISCARD}",
     f"{STORE}; call('madvise', {{offset}}, {{size}}, 21)",  # MADV_PAGEOUT.
     f"{STORE}; call('madvise', {{offset}}, {{size}}, 25)",  # MADV_COLLAPSE.
     "assert call('madvise', {offset}, {size}, 23) == 0",  # MADV_POPULATE_WRITE.
@@ -93,11 +96,15 @@ class MemoryCopy:
             sender.send_round(pages, OPTIONS._replace(cache_size=MIB))
 
     def list_stale_slices(self):
+        def has_data(file, offset):
+            data_offset = find_data(file, offset)
+            return data_offset is not None and data_offset < offset + SLICE_BYTES
+
         files = (self.memory, self.destination)
         return [
             offset // SLICE_BYTES
             for offset in range(0, MEMORY_BYTES, SLICE_BYTES)
-            if any(find_data(file, offset) in range(offset, offset + SLICE_BYTES) for file in files)
+            if any(has_data(file, offset) for file in files)
             and len({os.pread(file, SLICE_BYTES, offset) for file in files}) > 1
         ]
 
@@ -107,6 +114,28 @@ def start_copy(monkeypatch):
     monkeypatch.setattr(tracking, "SLICE_BYTES", SLICE_BYTES)
     with contextlib.ExitStack() as stack:
         yield lambda page_format, stream_count=1: MemoryCopy(stack, page_format, stream_count)
+
+
+@pytest.fixture(params=["this kernel", "kernel that omits absent page tables"])
+def kernel(request, monkeypatch):
+    """The second omits each page without an entry from the written ones, and does not reset it."""
+    if request.param != "this kernel":
+        inverted, required, _, returned = userfaultfd._WRITTEN_MASKS
+        masks = (inverted, required, userfaultfd._PAGE_HAS_ENTRY, returned)
+        monkeypatch.setattr(userfaultfd, "_WRITTEN_MASKS", masks)
+    userfaultfd.reports_absent_page_tables.cache_clear()
+    yield
+    userfaultfd.reports_absent_page_tables.cache_clear()
+
+
+def test_store_before_the_release_of_its_page_table_is_copied_once(start_copy, kernel):
+    copy = start_copy("frames")
+    copy.change_memory(STORE, SLICE_BYTES, SLICE_BYTES)
+    copy.copy_first_round()
+    copy.change_memory(f"{STORE}; {DISCARD}", SLICE_BYTES, SLICE_BYTES)
+    copy.copy_round()
+    assert copy.list_stale_slices() == []
+    assert copy.tracker.get_written_size() == 0
 
 
 @pytest.mark.parametrize("page_format", ["messages", "frames"])
@@ -153,3 +182,32 @@ def test_destination_equals_the_source_after_each_last_round(start_copy, seed):
             change_pages(generator.choice([0, 2]))
         copy.send_pages(pages)
         assert reset or copy.list_stale_slices() == [], f"round {round_number}"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_destination_equals_the_source_after_each_of_repeated_switchovers(start_copy, kernel, seed):
+    """Changes hit few slices, so each is often written, freed and written again."""
+    generator = random.Random(seed)
+    copy = start_copy("frames" if seed % 2 else "messages", generator.randint(1, 3))
+    changes = [STORE, DISCARD, f"{STORE}; {DISCARD}", "ram[{offset}]"]
+    changes += [REMOVE, PUNCH_HOLE, f"{STORE}; {REMOVE}"] * (seed // 2)
+
+    def change_pages(slice_count):
+        for _ in range(generator.choice([0, 1, 3])):
+            size = generator.choice([PAGE, 2 * MIB, SLICE_BYTES])
+            offset = generator.randrange(0, slice_count * SLICE_BYTES, 2 * MIB)
+            offset += generator.choice([0, 0, PAGE])
+            copy.change_memory(generator.choice(changes), offset, size)
+
+    change_pages(2)
+    copy.copy_first_round()
+    for attempt_number in range(24):
+        slice_count = 2 + attempt_number // 4
+        for _ in range(generator.choice([0, 1, 2])):  # Also the rounds of a copy ahead.
+            change_pages(slice_count)
+            pages = copy.tracker.scan(reset=True)
+            change_pages(slice_count)
+            copy.send_pages(pages)
+        change_pages(slice_count)
+        copy.copy_round(is_last=True)
+        assert copy.list_stale_slices() == [], f"attempt {attempt_number}"
