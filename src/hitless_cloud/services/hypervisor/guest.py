@@ -159,4 +159,8 @@ class Guest:
         for descriptor in descriptors:
             self._poller.unregister(descriptor)
         self.control.detach()
+        # Another guest may get these numbers, so a late use must fail.
+        self.pidfd = self.network_namespace = self.host_tun = self.guest_tun = -1
+        self._fuse = self.memory = -1
+        self.migration_descriptors = []
         close_descriptors(descriptors)

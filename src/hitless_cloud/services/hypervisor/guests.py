@@ -202,17 +202,17 @@ class GuestTable:
             os.close(memory)
         await guest.volume.disconnect()
 
-    def begin_destruction(self, guest: Guest) -> asyncio.Task[None]:
-        """Start to destroy `guest`. If this process is replaced, its successor continues."""
-        if guest not in self._destructions:
+    def begin_destruction(self, guest: Guest) -> None:
+        """Start to destroy `guest`, unless it is gone. A successor of this process continues."""
+        if self.guests.get(guest.spec.guest_id) is guest and guest not in self._destructions:
             guest.deleting = True
             self.store(guest)
             self._destructions[guest] = self.tasks.spawn_isolated(self._destroy(guest))
-        return self._destructions[guest]
 
     async def destroy(self, guest: Guest) -> None:
-        if self.guests.get(guest.spec.guest_id) is guest:
-            await asyncio.shield(self.begin_destruction(guest))
+        self.begin_destruction(guest)
+        if guest in self._destructions:
+            await asyncio.shield(self._destructions[guest])
 
     def close(self) -> None:
         """Forget every guest and leave it running."""

@@ -77,8 +77,7 @@ class LocalRuntime:
     async def delete_guest(self, guest_id: str) -> None:
         if (guest := self._table.guests.get(guest_id)) is not None:
             await self._migrations.cancel(guest)
-            if self._table.guests.get(guest_id) is guest:
-                self._table.begin_destruction(guest)
+            self._table.begin_destruction(guest)
         else:
             self._migrations.remove_absent_report(guest_id)
 
