@@ -51,6 +51,9 @@ def format_plan(plan: Plan, *, details: bool) -> list[str]:
     lines = [style(title, bold=True) + f" (bundle {plan.bundle_digest[:12]})"]
     lines += _format_section("Nodes", _format_nodes(plan, details=details))
     lines += _format_section("Steps", _format_steps(plan))
+    if plan.skipped_steps and plan.direction == "upgrade":
+        names = wrap_text(", ".join(plan.skipped_steps), "", "")
+        lines += _format_section("Skipped, since cloud_format_version is unchanged", names)
     if plan.services and plan.direction == "upgrade":
         lines += _format_section("Services", _format_services(plan))
     lines += _format_section("Limits", _format_limits(plan))

@@ -108,9 +108,15 @@ def _list_facts(status: Status) -> list[tuple[str, str]]:
         ("Window", _format_window(status) if is_active else ""),
         ("Next window", format_interval(status.next_window) if status.next_window else ""),
         ("Version", f"cap {version.cap}, contracted {version.contracted}" if version else ""),
-        ("Rollback", "possible" if status.can_roll_back else ""),
+        ("Rollback", _format_rollback(status)),
         ("Next", style(status.next_command, bold=True)),
     ]
+
+
+def _format_rollback(status: Status) -> str:
+    if status.is_finalize_pending:
+        return "possible, but finalize is requested and proceeds without another prompt"
+    return "possible" if status.can_roll_back else ""
 
 
 def _format_waits(status: Status) -> list[str]:

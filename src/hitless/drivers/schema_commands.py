@@ -5,6 +5,7 @@ share a run, so a corrected release neither repeats a step nor omits its undo. T
 ID are journaled before the command is sent, so a new leader joins the same run.
 """
 
+import itertools
 import time
 import uuid
 from collections.abc import Awaitable, Callable, Collection, Iterable
@@ -13,6 +14,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.planning.service_order import order_reversible_steps
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import ConfigurationError
 from hitless.protocol.headers import SchemaRun
@@ -93,8 +95,8 @@ class SchemaCommands:
         is_retained = False
         if has_command(bundle.manifest, get_undo_name(step.name)):
             # An undo may remove the effect of any other step, except its bundle's earlier ones.
-            steps = bundle.manifest.schema_steps
-            kept = {(bundle.digest, item.name) for item in steps[: steps.index(step)]}
+            earlier = itertools.takewhile(step.name.__ne__, order_reversible_steps(bundle.manifest))
+            kept = {(bundle.digest, name) for name in earlier}
             lost = [r for r in self.list_runs() if r.is_retained and _get_key(r) not in kept]
             await self._save_runs([], lost)
             await self._run_once(bundle, step, is_undo=True)

@@ -173,6 +173,17 @@ class Manifest(Strict, frozen=True):
         """Without `cloud_format_version`, the release has formats of its own, under its name."""
         return str(self.cloud_format_version or self.release)
 
+    def is_patch_of(self, running: "Manifest") -> bool:
+        """Whether the cloud has this release's format already, so that no schema step is due."""
+        if self.get_cloud_format() != running.get_cloud_format():
+            return False
+        if self.cloud_format_version and running.cloud_format_version:
+            return True
+        # A name can equal a version by chance. Only the built-in cloud's first bundles mean that,
+        # and a patch of one repeats its files.
+        known_names = {step.name for step in running.schema_steps if step.file}
+        return all(step.file and step.name in known_names for step in self.schema_steps)
+
     def get_components(self, role: str) -> list[Component]:
         return [component for component in self.components if role in component.roles]
 

@@ -182,7 +182,7 @@ class StaticDriver:
 
     def _is_patch(self, bundle: Bundle) -> bool:
         current = self._get_bundle(self._store.state.version.contracted).manifest
-        return current.get_cloud_format() == bundle.manifest.get_cloud_format()
+        return bundle.manifest.is_patch_of(current)
 
     async def check_node(self, node: str, baseline: bytes) -> list[Blocker]:
         status = await self._fleet.get_status(node)

@@ -20,7 +20,7 @@ from hitless.orchestrator.control.selection import (
     select_early_drain,
     select_node,
 )
-from hitless.orchestrator.control.waits import find_wait
+from hitless.orchestrator.control.waits import find_last_node_wait, find_wait
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.protocol.manifest import Role
@@ -116,7 +116,8 @@ def _admit_node(
         return
     change_s = estimate_change_s(operation.plan, node)
     duration_s = max(drain_s, is_early * (change_s + operation.policy.soak_s)) + change_s
-    if wait := find_wait(builder.observed, node, builder.now.unix_s, duration_s):
+    wait = find_last_node_wait(builder.observed, node)
+    if wait := wait or find_wait(builder.observed, node, builder.now.unix_s, duration_s):
         builder.waits[node] = wait
     if wait or not _fits_window(builder, occupancy, node.name, duration_s):
         builder.discarded += (

@@ -121,6 +121,8 @@ class RunObservations:
                 self.placement.apply_migration(record)
             case records.NoticeIssued(node, "scheduled"):
                 fleet.review_nodes([node])
+            case records.StepStarted(step) if step.startswith("last_node:"):
+                fleet.end_waits("last_node")
             case records.StepUndone():
                 self.discard_checks()
             case records.HostsRolledBack(nodes):

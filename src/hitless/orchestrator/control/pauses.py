@@ -123,7 +123,11 @@ def decide_pause(builder: DecisionBuilder, jobs: JobObservations) -> records.Rec
     if health and _is_confirmed(observed) and not operation.awaits_finalize:
         if health.has_failed_dependency and observed.manifest and not observed.failures:
             # A successor cannot register through a failed role, so its dependents cannot switch.
-            steps = build_rollback_steps(observed.manifest, dependencies_first=True)
+            steps = build_rollback_steps(
+                observed.manifest,
+                dependencies_first=True,
+                attempted_steps=builder.state.attempted_steps,
+            )
             names = {step.name for step in operation.plan.steps}  # It may have no schema step.
             return records.StepsReordered(tuple(step for step in steps if step.name in names))
         findings = health.blockers[:MAX_BLOCKER_COUNT]

@@ -9,6 +9,7 @@ from hitless.orchestrator.control.soaks import get_soak_s
 from hitless.orchestrator.driver import Blocker, CloudVersion
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.analysis import Comparison
+from hitless.orchestrator.model.boundary import find_rollback_obstacle
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.state import JournalState, Maintenance, Operation
 from hitless.orchestrator.model.status import (
@@ -79,12 +80,8 @@ def build_status(
     tested = [item for item in comparisons if item.block_count and not operation.result]
     findings = findings if operation.state == "ready_to_finalize" else ()
     blockers = pause.blockers if pause else findings
-    is_committed = version and version.contracted == plan.target_release  # Before its record, too.
     can_roll_back = not (
-        operation.result
-        or operation.is_rollback
-        or is_committed
-        or operation.find_rollback_boundary()
+        operation.result or operation.is_rollback or find_rollback_obstacle(operation, version)
     )
     resume = "resume --window DURATION" if operation.needs_new_window(now) else "resume"
     next_window = None if operation.result else operation.find_next_window(now)
@@ -102,6 +99,7 @@ def build_status(
         needs_resume=bool(pause and pause.needs_resume),
         next_command=_choose_next_command(operation, now),
         can_roll_back=can_roll_back,
+        is_finalize_pending=can_roll_back and operation.may_finalize,
         operation_id=operation.operation_id,
         direction=plan.direction,
         source_release=plan.source_release,

@@ -20,7 +20,7 @@ from hitless.orchestrator.control.limits import (
 from hitless.orchestrator.control.pauses import CHECK_INTERVAL_S, is_healthy
 from hitless.orchestrator.control.signals import require_step_signals
 from hitless.orchestrator.control.surveys import is_fleet_known
-from hitless.orchestrator.control.waits import list_waiting_nodes
+from hitless.orchestrator.control.waits import keeps_last_node, list_waiting_nodes
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import get_role_name
@@ -160,20 +160,13 @@ def _advance_stage(builder: DecisionBuilder, step: PlanStep) -> _Progress:
     return () if builder.require(actions.PreferChangedHosts(step.name)) else None
 
 
-def _keeps_last_node(builder: DecisionBuilder, part: str) -> bool:
-    operation = builder.operation
-    return f"last_node:{part}" not in operation.started_steps and any(
-        step.kind == "last_node" and step.subject == part for step in operation.plan.steps
-    )
-
-
 def _advance_role(builder: DecisionBuilder, step: PlanStep) -> _Progress:
     """The step ends when a survey finds nothing to do, since nodes can be added or reverted."""
     state, fleet, part = builder.state, builder.observed.fleet, step.subject
     backlog, role = fleet.backlogs[part], get_role_name(part)
     if not require_migration_checks(builder, backlog):
         return None
-    has_remaining_node = backlog.remaining_count > _keeps_last_node(builder, part)
+    has_remaining_node = backlog.remaining_count > keeps_last_node(builder.operation, part)
     awaits_canary = has_waiting_canary(builder.operation, backlog)
     if not awaits_canary and (
         (has_remaining_node and backlog.ready_count)

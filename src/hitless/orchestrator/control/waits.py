@@ -14,7 +14,10 @@ from hitless.orchestrator.control.limits import estimate_change_s, find_window_b
 from hitless.orchestrator.control.observations import RunObservations
 from hitless.orchestrator.control.pauses import MAX_BLOCKER_COUNT
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model.boundary import is_last_source_node, list_held_steps
+from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import NodePlan
+from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.model.waits import Wait
 
 # The arguments after the node are the Unix time and the maintenance's expected duration in seconds.
@@ -34,6 +37,25 @@ def find_wait(
     observed: RunObservations, node: NodePlan, unix_s: float, duration_s: float
 ) -> Wait | None:
     return next(filter(None, (rule(observed, node, unix_s, duration_s) for rule in _RULES)), None)
+
+
+def keeps_last_node(operation: Operation, part: str) -> bool:
+    steps = list_held_steps(operation.plan.steps, operation.started_steps, get_role_name(part))
+    return any(step.kind == "last_node" and step.subject == part for step in steps)
+
+
+def find_last_node_wait(observed: RunObservations, node: NodePlan) -> Wait | None:
+    """Not among the rules, since only the other nodes' admissions make `node` the last one."""
+    part, plan, statuses = node.role, observed.operation.plan, observed.fleet.statuses
+    if not (observed.manifest and keeps_last_node(observed.operation, part)):
+        return None
+    backlog = observed.backlogs[part]
+    names = itertools.chain(backlog.queue, backlog.drain_nodes, backlog.waiting.nodes)
+    others = (statuses[name] for name in names)
+    status, source = statuses[node.name], plan.source_release
+    if not is_last_source_node(status, others, part, observed.manifest, source):
+        return None
+    return Wait("last_node", f"keeps release {source} until `hitless finalize`", key="last_node")
 
 
 def review_waits(observed: RunObservations, unix_s: float) -> bool:

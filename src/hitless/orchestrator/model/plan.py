@@ -7,7 +7,7 @@ import msgspec
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model.policy import Policy
 from hitless.protocol.installation import is_hitless_release
-from hitless.protocol.manifest import Feature, Service
+from hitless.protocol.manifest import Feature
 
 _MARGIN_RATIO, _MIN_MARGIN_S = 0.5, 10.0
 Direction = Literal["upgrade", "rollback"]
@@ -59,6 +59,15 @@ class ComponentPlan(msgspec.Struct, frozen=True):
     switch: str
 
 
+class ServicePlan(msgspec.Struct, frozen=True):
+    """A manifest's service. `steps` is empty only in a patch's plan from hitless 0.3.0 or older."""
+
+    name: str
+    steps: tuple[str, ...]
+    after: tuple[str, ...] = ()
+    first_irreversible_step: str = "commit_contract"
+
+
 class WindowForecast(msgspec.Struct, frozen=True):
     start: float
     end: float
@@ -108,7 +117,7 @@ class Plan(msgspec.Struct, frozen=True):
     blockers: tuple[Blocker, ...] = ()  # From the preflight.
     forecast: Forecast | None = None
     format_version: Literal[1] = 1
-    services: tuple[Service, ...] = ()
+    services: tuple[ServicePlan, ...] = ()
     expected_durations_s: dict[str, float] = {}  # As in the manifest.
     # Earlier targets of this upgrade, oldest first. Nodes may still run them.
     replaced_releases: tuple[str, ...] = ()
@@ -120,6 +129,7 @@ class Plan(msgspec.Struct, frozen=True):
     skips_reboot: bool = False  # The strategy "reboot" installs without one.
     single_rack_roles: tuple[str, ...] = ()  # They have `one_rack_at_a_time`.
     copy_ahead_obstacle: str = ""  # Why the policy's `copy_ahead_hosts` will have no effect.
+    skipped_steps: tuple[str, ...] = ()  # The schema steps that a patch omits. Only for display.
 
     def is_analyzed(self, policy: Policy) -> bool:
         """Whether roles have canaries, and soaks collect evidence about the cloud's services."""

@@ -25,7 +25,9 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
     if is_hitless_release(plan.target_release):
         return
     state.cloud_release, state.has_stale_driver_state = plan.target_release, False
-    if operation.is_rollback:
+    if not operation.is_rollback:
+        state.pending_contract_steps = operation.list_unfinished_contract_steps()
+    else:
         releases = (*plan.replaced_releases, operation.newer_release)
         state.rolled_back_releases.update(releases)
         digests = {(r, state.bundle_digests[r]) for r in releases if r in state.bundle_digests}

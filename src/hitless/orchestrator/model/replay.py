@@ -213,6 +213,8 @@ def _start_operation(
     state.operation.has_explicit_window = plan.policy.has_explicit_window
     state.operation.planned_hosts = frozenset(n.name for n in plan.nodes if n.runs_guests)
     state.operation.previous_operation_id = previous_id
+    if previous and is_replacement:
+        state.operation.is_irreversible = previous.find_rollback_boundary() is not None
     state.operation.ticket = record.ticket
     state.operation.comment = record.comment
     state.absent_nodes.difference_update(node.name for node in plan.nodes)
@@ -235,7 +237,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.automatic_resume_count = 0
         case records.StepStarted(step):
             operation.started_steps[step] = time
-            state.attempted_steps.add(step)
+            state.attempted_steps[step] = None
         case records.StepFinished(step):
             operation.finished_steps[step] = time
             operation.automatic_resume_count = 0
@@ -267,6 +269,9 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
                 operation.pause
             ):
                 operation.blocker_sequence = entry.sequence
+            was_stopped = operation.pause is not None and operation.pause.needs_resume
+            if entry.actor or (record.needs_resume and not was_stopped):
+                operation.pause_sequence = entry.sequence
             if _is_closing(record):  # Its blocker can outlast the start of the next window.
                 has_ended = time >= operation.window_end
                 operation.is_window_closed |= has_ended or not _is_closing(operation.pause)
@@ -274,7 +279,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             operation.allows_restores &= not entry.actor
             if any(item.reason == "journal_restored" for item in record.blockers):
                 steps = operation.plan.steps  # Any of those before the hold may have run.
-                state.attempted_steps.update(s.name for s in steps if s.kind != "contract")
+                state.attempted_steps |= {s.name: None for s in steps if s.kind != "contract"}
                 state.unchanged_nodes.clear()
         case records.Resumed(window_end):
             operation.automatic_resume_count += 1
@@ -305,7 +310,7 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             earlier = (item for item in operation.notices.get(node, ()) if item.end > time)
             operation.notices[node] = [*earlier, window]
         case records.ReadyToFinalize():
-            operation.is_ready = True
+            operation.is_ready, operation.hold_sequence = True, entry.sequence
         case records.FinalizeRequested(window_end):
             operation.is_finalize_requested = True
             operation.set_window_end(window_end, time)

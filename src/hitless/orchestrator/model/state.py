@@ -111,6 +111,8 @@ class Operation:
     comment: str = ""
     resume_sequence: int = 0  # Of the operator's latest resume.
     blocker_sequence: int = 0  # Of the latest entry that gave a resume more to accept.
+    pause_sequence: int = 0  # Of the latest entry that began a wait for a resume, or a `pause`.
+    hold_sequence: int = 0  # Of the latest ReadyToFinalize.
     has_explicit_window: bool = False  # The operator has chosen `window_end`.
     is_window_closed: bool = False  # From a pause for `window_closing` until the next window.
     is_irreversible: bool = False  # Although no recorded step has ended its rollback.
@@ -193,6 +195,19 @@ class Operation:
                 return step.name
         return None
 
+    def list_unfinished_contract_steps(self) -> tuple[str, ...]:
+        steps = (step for step in self.plan.steps if step.kind == "contract")
+        return tuple(step.subject for step in steps if step.name not in self.finished_steps)
+
+    @property
+    def has_failed_step(self) -> bool:
+        return bool(self.pause and any(b.reason == "step_failed" for b in self.pause.blockers))
+
+    @property
+    def has_failed_contract(self) -> bool:
+        """Whether the cloud is on the target release, and a contract step has failed."""
+        return "commit_contract" in self.finished_steps and self.has_failed_step
+
     def needs_new_window(self, unix_s: float) -> bool:
         """Whether a resume is refused unless it names a window. The hold needs none."""
         has_ended = self.has_explicit_window and self.window_end <= unix_s
@@ -262,7 +277,8 @@ class JournalState:
     installed_releases: dict[str, list[str]] = dataclasses.field(default_factory=dict)
     # By node and part: the target of its latest completed maintenance.
     completed_releases: dict[tuple[str, str], str] = dataclasses.field(default_factory=dict)
-    attempted_steps: set[str] = dataclasses.field(default_factory=set)  # For any of its targets.
+    # For any of its targets, in the order of their first start.
+    attempted_steps: dict[str, None] = dataclasses.field(default_factory=dict)
     deferred_hosts: set[str] = dataclasses.field(default_factory=set)
     # Those of `deferred_hosts` that the failure budget has deferred, and will readmit.
     lost_hosts: dict[str, HostLoss] = dataclasses.field(default_factory=dict)
@@ -278,6 +294,8 @@ class JournalState:
     command_sequences: dict[tuple[str, str], int] = dataclasses.field(default_factory=dict)
     may_have_probes: bool = False  # The driver may have been asked for evidence.
     # The following outlive every operation.
+    # The contract steps of the running release that have failed, and that its correction runs.
+    pending_contract_steps: tuple[str, ...] = ()
     postponed_hosts: set[str] = dataclasses.field(default_factory=set)  # For the next upgrade.
     labels: dict[str, dict[str, str]] = dataclasses.field(default_factory=dict)  # By node.
     label_sequence: int = 0  # Of the latest LabelsChanged.

@@ -186,6 +186,7 @@ class Status(msgspec.Struct, frozen=True):
     ticket: str = ""
     comment: str = ""
     waits: tuple[WaitStatus, ...] = ()  # The nodes that may not start now.
+    is_finalize_pending: bool = False  # The upgrade will end its rollback without another prompt.
 
     @property
     def awaits_window(self) -> bool:

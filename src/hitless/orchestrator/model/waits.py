@@ -7,7 +7,14 @@ import msgspec
 from hitless.orchestrator.driver import Blocker
 
 WaitReason = Literal[
-    "not_selected", "stage", "rolled_back", "disruption_budget", "blackout", "hook", "notice"
+    "not_selected",
+    "stage",
+    "rolled_back",
+    "disruption_budget",
+    "blackout",
+    "hook",
+    "notice",
+    "last_node",
 ]
 
 

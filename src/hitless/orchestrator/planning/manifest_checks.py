@@ -49,7 +49,7 @@ def find_unmatched_reboot_patterns(manifest: Manifest, names: Collection[str]) -
 
 def find_steps_without_node(old: Manifest, new: Manifest, nodes: Collection[Node]) -> list[Blocker]:
     """A contract step would otherwise fail only after the ability to roll back has ended."""
-    if new.get_cloud_format() == old.get_cloud_format():
+    if new.is_patch_of(old):
         return []  # The plan has no schema step.
     roles = {node.role for node in nodes}
     return [

@@ -15,7 +15,13 @@ from hitless.orchestrator.model.plan import ComponentPlan, NodePlan, Plan, PlanS
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.replacement import has_same_platform
-from hitless.orchestrator.planning.service_order import order_service_steps, remove_schema_steps
+from hitless.orchestrator.planning.service_order import (
+    order_contract_steps,
+    order_reversible_steps,
+    order_service_steps,
+    plan_services,
+    remove_schema_steps,
+)
 from hitless.protocol.manifest import Manifest
 
 
@@ -26,11 +32,15 @@ def build_plan(
     guarantees: Guarantees,
     blockers: Iterable[Blocker] = (),
     changed_hosts: Collection[str] = (),
+    *,
+    attempted_steps: Iterable[str] = (),
+    pending_contract_steps: Collection[str] = (),
 ) -> Plan:
+    """`attempted_steps` are those of the upgrade so far, in the order of their first start."""
     manifest = transition.new.manifest
-    if manifest.get_cloud_format() == transition.old.manifest.get_cloud_format():
+    if manifest.is_patch_of(transition.old.manifest):
         # The steps lead to that format, and the cloud has it already.
-        manifest = remove_schema_steps(manifest)
+        manifest = remove_schema_steps(manifest, pending_contract_steps)
     host_names = {node.name for node in nodes if node.runs_guests}
     canary_hosts = tuple(host for host in policy.canary_hosts if host not in changed_hosts)
     if unknown := sorted(set(canary_hosts) - host_names):
@@ -38,7 +48,7 @@ def build_plan(
     if transition.direction == "upgrade":
         steps = build_upgrade_steps(manifest, guarantees)
     else:
-        steps = build_rollback_steps(manifest)
+        steps = build_rollback_steps(manifest, attempted_steps=attempted_steps)
     # Guest churn changes neither the names nor the bundle, so it never makes a plan stale.
     names, old_release = sorted((n.name, n.role) for n in nodes), transition.old.manifest.release
     inputs = (transition.direction, old_release, transition.new.digest, policy, names)
@@ -66,13 +76,18 @@ def build_plan(
         reboot_duration_s=manifest.reboot.expected_duration_s if manifest.reboot else 0,
         rollback_ends_at=next((step.name for step in steps if step.ends_rollback), ""),
         blockers=tuple(blockers),
-        services=manifest.services,
+        services=plan_services(manifest),
         expected_durations_s=manifest.expected_durations_s,
         component_groups=manifest.component_groups,
         skips_reboot=bool(manifest.reboot and not manifest.reboot.reboot),
         replaced_releases=tuple(bundle.manifest.release for bundle in replaced),
         keeps_platform=bool(replaced) and has_same_platform(transition.new, replaced[-1]),
         single_rack_roles=tuple(r.name for r in manifest.roles if r.one_rack_at_a_time is True),
+        skipped_steps=tuple(
+            f"{step.phase}:{step.name}"
+            for step in transition.new.manifest.schema_steps
+            if step not in manifest.schema_steps
+        ),
     )
 
 
@@ -84,8 +99,11 @@ def build_upgrade_steps(manifest: Manifest, guarantees: Guarantees) -> tuple[Pla
         boundary = _append_role_steps(steps, manifest, guarantees)
     steps.append(PlanStep("activate", after=_find_leaves(steps)))
     steps.append(PlanStep("commit_contract", after=("activate",)))
-    _append_chain(steps, "contract", _list_schema_steps(manifest, "contract"), ("commit_contract",))
-    last_boundary = "commit_contract" if guarantees.rollback_after_activation else "activate"
+    _append_chain(steps, "contract", order_contract_steps(manifest), ("commit_contract",))
+    is_activation_reversible = guarantees.rollback_after_activation and all(
+        service.first_irreversible_step != "activate" for service in manifest.services
+    )
+    last_boundary = "commit_contract" if is_activation_reversible else "activate"
     return _insert_hold(_sort_steps(steps), boundary or last_boundary)
 
 
@@ -120,7 +138,7 @@ def _append_role_steps(
 
 
 def build_rollback_steps(
-    manifest: Manifest, *, dependencies_first: bool = False
+    manifest: Manifest, *, dependencies_first: bool = False, attempted_steps: Iterable[str] = ()
 ) -> tuple[PlanStep, ...]:
     """With `dependencies_first`, the roles keep the order of the upgrade."""
     steps = [
@@ -145,7 +163,11 @@ def build_rollback_steps(
             )
             _append_chain(steps, "role", [role.name], after or ("deactivate",))
     steps.append(PlanStep("verify", after=_find_leaves(steps)))
-    applied = _list_schema_steps(manifest, "expand") + _list_schema_steps(manifest, "migrate")
+    # A corrected release can list a new step before one that has run already.
+    names = order_reversible_steps(manifest)
+    kinds = ("expand:", "migrate:")
+    attempted = (step.partition(":")[2] for step in attempted_steps if step.startswith(kinds))
+    applied = [name for name in dict.fromkeys((*attempted, *names)) if name in names]
     _append_chain(steps, "undo_schema", applied[::-1], ("verify",))
     return _sort_steps(steps)
 

@@ -1,7 +1,7 @@
 """Decides whether a corrected release can replace the target of an unfinished upgrade."""
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 import msgspec
 
@@ -49,11 +49,37 @@ def find_replacement_problems(state: JournalState, transition: Transition) -> It
     yield from _find_schema_problems(state, transition.replaced[-1], transition.new)
 
 
+def find_contract_problems(transition: Transition, pending_steps: Collection[str]) -> Iterator[str]:
+    """Yield why `transition.new` would not complete the contract of the running release."""
+    old, new = transition.old.manifest, transition.new.manifest
+    declared = {step.name for step in new.schema_steps if step.phase == "contract"}
+    if names := [name for name in pending_steps if name not in declared]:
+        yield (
+            f"it lacks the contract steps {names}, which release {old.release} has not completed"
+            " (declare each, with a corrected file or command)"
+        )
+    elif pending_steps and old.cloud_format_version and not new.is_patch_of(old):
+        yield (
+            f"the contract of release {old.release} is incomplete, so it needs a correction with"
+            f" cloud_format_version {old.cloud_format_version} first"
+        )
+
+
+def _list_failed_steps(state: JournalState) -> set[str]:
+    """Return the steps that may change although they have started, since no undo can follow."""
+    operation = state.get_unfinished_operation()
+    if not (operation and operation.has_failed_step and operation.find_rollback_boundary()):
+        return set()
+    return operation.started_steps.keys() - operation.finished_steps.keys()
+
+
 def _find_schema_problems(state: JournalState, replaced: Bundle, new: Bundle) -> Iterator[str]:
     """A driver applies a step once under its name, and a rollback undoes only those of `new`."""
     definitions = {step.name: describe_step(new, step) for step in new.manifest.schema_steps}
+    failed_steps = _list_failed_steps(state)
     for step in replaced.manifest.schema_steps:
-        if f"{step.phase}:{step.name}" not in state.attempted_steps:
+        name = f"{step.phase}:{step.name}"
+        if name not in state.attempted_steps or (name in failed_steps and step.name in definitions):
             continue
         if definitions.get(step.name) != describe_step(replaced, step):
             verb = "changes" if step.name in definitions else "omits"

@@ -1,10 +1,15 @@
 """Binds a command to the state that its operator saw, across a prompt or a retry."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.state import JournalState, Operation
+from hitless.orchestrator.model.window_changes import apply_policy_changes
 
+_WINDOW_TOLERANCE_S = 60.0  # A retry of a relative window ends later than its first attempt.
 _OPPOSITE_COMMANDS = {
     "host cordon": ("host uncordon",),
     "host drain": ("host uncordon",),
@@ -18,7 +23,7 @@ class Observed(NamedTuple):
     """The fields of a status."""
 
     operation_id: int
-    sequence: int
+    sequence: int  # 0 if the command refers to the operation alone.
 
 
 def require_operation(state: JournalState, observed: Observed | None) -> None:
@@ -67,6 +72,49 @@ def is_pause_observed(operation: Operation, observed: Observed | None) -> bool:
             "the pause has a blocker that appeared after this command began; see `hitless status`"
         )
     return True
+
+
+def has_pause_changed(operation: Operation, observed: Observed | None) -> bool:
+    """Whether an operator has ended a pause since `observed`, or one that needs a resume began."""
+    if observed is None or not observed.sequence:
+        return False
+    return max(operation.resume_sequence, operation.pause_sequence) > observed.sequence
+
+
+def require_same_pause(operation: Operation, observed: Observed | None) -> None:
+    if has_pause_changed(operation, observed):
+        raise RefusedError(
+            "the operation was paused or resumed since this command began; see `hitless status`"
+        )
+
+
+def require_finalizable(operation: Operation, observed: Observed | None) -> None:
+    """A stored request would make the next `resume`, which asks nothing, end the rollback."""
+    if not operation.is_ready:
+        raise RefusedError(f"cannot finalize in the state {operation.state}")
+    require_same_pause(operation, observed)
+    if observed and operation.hold_sequence > observed.sequence > 0:
+        raise RefusedError("the hold has begun after this command; see `hitless status`")
+    if operation.rollback_requested_by is not None:
+        raise RefusedError(f"cannot finalize: {operation.rollback_requested_by} is rolling back")
+    if operation.pause and operation.pause.needs_resume:
+        raise RefusedError(
+            "cannot finalize in a pause that needs `hitless resume`; see `hitless status`"
+        )
+
+
+def require_applied_changes(
+    operation: Operation, changes: Mapping[str, object], now: float
+) -> None:
+    """The command's pause has changed, so it may only repeat an attempt that has taken effect."""
+    change = apply_policy_changes(operation, changes, now)
+    policy = replace(change.policy, window_s=operation.policy.window_s)
+    is_same_window = abs(change.window_end - operation.window_end) <= _WINDOW_TOLERANCE_S
+    if not (is_same_window and policy == operation.policy):
+        raise RefusedError(
+            "the operation was paused or resumed since this command began, so its changes are not"
+            " applied; see `hitless status`"
+        )
 
 
 def require_same_ticket(operation: Operation, ticket: str) -> None:

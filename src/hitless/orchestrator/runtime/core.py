@@ -35,8 +35,12 @@ from hitless.orchestrator.runtime.calls import flatten_blockers
 from hitless.orchestrator.runtime.command_guards import (
     Observed,
     get_successor,
+    has_pause_changed,
     is_pause_observed,
+    require_applied_changes,
+    require_finalizable,
     require_operation,
+    require_same_pause,
     require_same_ticket,
 )
 from hitless.orchestrator.runtime.environment import Environment, ServerChecks
@@ -222,6 +226,7 @@ class Orchestrator:
             if operation:
                 await self._plans.get_upgrade(release)  # A refusal must not interrupt it.
                 await self._plans.check_new_policy(release, policy)
+                require_same_pause(operation, observed)
                 if operation.state == "running":
                     raise RefusedError(
                         f"the upgrade to release {operation.newer_release} is running;"
@@ -265,6 +270,8 @@ class Orchestrator:
             await self._plans.check_new_policy(release, policy)  # A refusal stops nothing.
             operation = self._get_operation("roll back")
             self._plans.check_boundary(operation)
+            if operation.rollback_requested_by != actor:  # Its failed attempt causes a pause.
+                require_same_pause(operation, observed)
             # Journaled first: if this command or this leader fails, the upgrade stays stopped.
             self._recorder.submit(records.ManualCommand("rollback", actor))
             # While suspended, the contract cannot commit between the check and the record.
@@ -316,7 +323,9 @@ class Orchestrator:
                     f"the window ended {now - operation.window_end:.0f} s ago;"
                     " run `hitless resume --window DURATION`"
                 )
-            if changes:
+            if changes and is_repeated:
+                require_applied_changes(operation, changes, now)
+            elif changes:
                 self._recorder.submit(apply_policy_changes(operation, changes, now), actor)
             if ends_pause:
                 is_kept = has_new_window or operation.has_explicit_window
@@ -331,6 +340,9 @@ class Orchestrator:
             await self._check_changes(changes)
             require_operation(self.state, observed)
             operation, now = self._get_operation("change"), self.environment.clock.get_time()
+            if has_pause_changed(operation, observed):
+                require_applied_changes(operation, changes, now)
+                return
             is_waiting = operation.window_end <= now and operation.find_next_window(now)
             if is_waiting and "window_s" in changes and "start_time" not in changes:
                 raise RefusedError(
@@ -347,8 +359,7 @@ class Orchestrator:
             operation = self._get_operation("finalize")
             if operation.is_finalize_requested:
                 return
-            if not operation.is_ready:
-                raise RefusedError(f"cannot finalize in the state {operation.state}")
+            require_finalizable(operation, observed)
             has_schedule = operation.find_next_window(self.environment.clock.get_time())
             window_end = operation.window_end if has_schedule else self._get_default_window_end()
             self._recorder.submit(records.FinalizeRequested(window_end), actor)
@@ -393,6 +404,9 @@ class Orchestrator:
 
     def _start_operation(self, plan: Plan, actor: str, ticket: str, comment: str) -> None:
         window_end = plan.policy.get_window_end(self.environment.clock.get_time())
+        has_operation = self.state.get_unfinished_operation() is not None
+        if has_operation and not self._plans.get_continued_operation(plan.target_release):
+            self._recorder.submit(records.OperationFinished("finalized"), actor)
         if is_hitless_release(plan.target_release) and not self.state.get_unfinished_operation():
             version = get_readable_version(plan.source_release)
             self._recorder.submit(records.FormatLimited(version), actor)

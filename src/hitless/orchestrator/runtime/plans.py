@@ -6,7 +6,9 @@ from collections.abc import Iterable
 import msgspec
 
 from hitless.orchestrator.control.failure_budget import covers_preflight
+from hitless.orchestrator.driver import CloudVersion
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.boundary import find_rollback_obstacle
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import downgrade_record
 from hitless.orchestrator.model.plan import Plan
@@ -21,7 +23,11 @@ from hitless.orchestrator.model.window_changes import (
 )
 from hitless.orchestrator.planning.manifest_checks import find_component_blockers
 from hitless.orchestrator.planning.planner import build_plan
-from hitless.orchestrator.planning.replacement import find_replacement_problems, has_same_platform
+from hitless.orchestrator.planning.replacement import (
+    find_contract_problems,
+    find_replacement_problems,
+    has_same_platform,
+)
 from hitless.orchestrator.planning.survey import find_remaining_nodes, find_survey_blockers
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.gates import describe_unreachable
@@ -67,11 +73,27 @@ class PlanBuilder:
         await check_selection(self.environment, release, policy)
         await self.check_blackout_subjects(policy.blackouts)
 
+    def get_continued_operation(self, release: str) -> Operation | None:
+        """Return the unfinished operation, unless `release` follows its failed contract."""
+        operation = self.state.get_unfinished_operation()
+        if operation is None or release in operation.plan.list_releases():
+            return operation
+        is_cloud = not any(map(is_hitless_release, (release, operation.newer_release)))
+        return None if is_cloud and operation.has_failed_contract else operation
+
+    def _list_pending_contract_steps(self, release: str) -> tuple[str, ...]:
+        operation = self.state.get_unfinished_operation()
+        if is_hitless_release(release):
+            return ()
+        if operation and not self.get_continued_operation(release):
+            return operation.list_unfinished_contract_steps()
+        return self.state.pending_contract_steps
+
     def list_postponed_reboots(
         self, release: str, nodes: Iterable[str]
     ) -> dict[str, records.RebootPending]:
         """Return those that the operator has postponed ahead of the upgrade to `release`."""
-        if self.state.get_unfinished_operation() or is_hitless_release(release):
+        if self.get_continued_operation(release) or is_hitless_release(release):
             return {}
         manifest = self.environment.get_bundle(release).manifest
         hosts = filter(
@@ -82,7 +104,7 @@ class PlanBuilder:
     async def get_upgrade(self, release: str) -> Transition:
         environment = self.environment.select_for_release(release)
         new = environment.get_bundle(release)
-        if operation := self.state.get_unfinished_operation():
+        if operation := self.get_continued_operation(release):
             plan = operation.plan
             if not operation.is_rollback and operation.newer_release != release:
                 return await self._get_replacement(operation, new)
@@ -102,9 +124,12 @@ class PlanBuilder:
                 f"release {release} upgrades from {list(new.manifest.upgrades_from)},"
                 f" but {subject} is on release {current}"
             )
-        if problems := await environment.driver.find_release_problems(new):
+        transition = Transition("upgrade", environment.get_bundle(current), new)
+        pending_steps = self._list_pending_contract_steps(release)
+        problems = list(find_contract_problems(transition, pending_steps))
+        if problems := problems or await environment.driver.find_release_problems(new):
             raise RefusedError(f"release {release} cannot be applied: {'; '.join(problems)}")
-        return Transition("upgrade", environment.get_bundle(current), new)
+        return transition
 
     async def _get_replacement(self, operation: Operation, new: Bundle) -> Transition:
         """Return the upgrade from the source of `operation` to the corrected release `new`."""
@@ -114,15 +139,16 @@ class PlanBuilder:
             raise RefusedError(f"{prefix}, which is {operation.state}, and must finish first")
         if release in plan.list_releases():
             raise RefusedError(f"{prefix}, which supersedes it; run `hitless rollback`")
-        try:
-            await self.check_reversible(operation)
-        except IrreversibleError:
-            raise RefusedError(
-                f"{prefix}, which cannot be rolled back, and must finish first"
-            ) from None
+        version = await self.environment.driver.get_version()
+        # After the boundary a correction is the only way out of a failure, and needs its record.
+        is_stuck = operation.find_rollback_boundary() and operation.pause
+        is_committed = version.contracted == plan.target_release
+        if is_committed or (find_rollback_obstacle(operation, version) and not is_stuck):
+            raise RefusedError(f"{prefix}, which cannot be rolled back, and must finish first")
         current = self.environment.get_transition(plan)
         transition = Transition("upgrade", current.old, new, (*current.replaced, current.new))
         problems = list(find_replacement_problems(self.state, transition))
+        problems += find_contract_problems(transition, self.state.pending_contract_steps)
         if problems := problems or await self.environment.driver.find_release_problems(new):
             raise RefusedError(
                 f"{prefix}: {'; '.join(problems)}. Correct the release; otherwise"
@@ -130,26 +156,15 @@ class PlanBuilder:
             )
         return transition
 
-    def check_boundary(self, operation: Operation) -> None:
-        if step := operation.find_rollback_boundary():
-            if step not in operation.started_steps:
-                raise IrreversibleError(
-                    f"cannot roll back: the step {step} may have run unrecorded"
-                )
-            raise IrreversibleError(f"cannot roll back: the step {step} has ended that ability")
+    def check_boundary(self, operation: Operation, version: CloudVersion | None = None) -> None:
+        if obstacle := find_rollback_obstacle(operation, version):
+            raise IrreversibleError(f"cannot roll back: {obstacle}")
 
     async def check_reversible(self, operation: Operation) -> None:
         """The cloud decides: a step can have committed without its record."""
         self.check_boundary(operation)
-        release = operation.plan.target_release
-        driver = self.environment.select_for_release(release).driver
-        version = await driver.get_version()
-        if version.contracted == release:
-            raise IrreversibleError(
-                f"cannot roll back: the contract of release {release} has committed"
-            )
-        if version.cap == release and not driver.guarantees.rollback_after_activation:
-            raise IrreversibleError(f"cannot roll back: release {release} is activated")
+        driver = self.environment.select_for_release(operation.plan.target_release).driver
+        self.check_boundary(operation, await driver.get_version())
 
     async def build_plan(self, transition: Transition, policy: Policy) -> Plan:
         environment = self.environment.select_for_release(transition.new.manifest.release)
@@ -157,7 +172,8 @@ class PlanBuilder:
         policy = inherit_protections(policy, state.get_unfinished_operation())
         await self.check_new_policy(transition.new.manifest.release, policy)
         survey = await survey_nodes(environment, node_retry_s=0)
-        new, operation = transition.new.manifest, state.get_unfinished_operation()
+        new = transition.new.manifest
+        operation = self.get_continued_operation(new.release)
         replaced = [bundle.manifest.release for bundle in transition.replaced]
         platforms: dict[str, records.Platform] = dict.fromkeys(survey.nodes, "old")
         reboots, reboot_nodes = state.pending_reboots, tuple[str, ...]()
@@ -217,7 +233,16 @@ class PlanBuilder:
         if operation and operation.plan.target_release == transition.target.manifest.release:
             changed_hosts = hosts.keys() - {node.name for node in nodes}
         guarantees = environment.driver.guarantees
-        plan = build_plan(transition, nodes, policy, guarantees, blockers, changed_hosts)
+        plan = build_plan(
+            transition,
+            nodes,
+            policy,
+            guarantees,
+            blockers,
+            changed_hosts,
+            attempted_steps=state.attempted_steps,
+            pending_contract_steps=self._list_pending_contract_steps(new.release),
+        )
         if policy.copy_ahead_hosts:
             obstacle = await environment.driver.find_copy_ahead_obstacle()
             plan = msgspec.structs.replace(plan, copy_ahead_obstacle=obstacle)

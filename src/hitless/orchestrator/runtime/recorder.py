@@ -6,11 +6,14 @@ import logging
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NoReturn, TypeVar
 
+import msgspec
+
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.clock import Clock
 from hitless.orchestrator.model.formats import (
     INFORMATIONAL_TYPES,
     JOURNAL_FORMAT_VERSION,
+    FormatError,
     downgrade_record,
 )
 from hitless.orchestrator.model.journal import Journal, SnapshotStore
@@ -43,6 +46,16 @@ _DETAIL_RECORDS = (
 Subscriber = Callable[[records.Event], None]
 Watcher = Callable[[records.Record], None]
 _warnings = WarningThrottle(logging.getLogger(__name__))
+_decoder = msgspec.json.Decoder(records.Entry)
+
+
+def _require_readable(entry: records.Entry) -> None:
+    """Only decoding checks a field's constraints, and one unreadable entry stops every server."""
+    try:
+        _decoder.decode(msgspec.json.encode(entry))
+    except (msgspec.MsgspecError, UnicodeError) as error:
+        name = type(entry.record).__name__
+        raise FormatError(f"the journal could not read this {name} back: {error}") from None
 
 
 class Recorder:
@@ -131,6 +144,7 @@ class Recorder:
             return
         time = self._clock.get_time()
         entry = records.Entry(self.state.sequence + 1, time, self.epoch, stored, actor)
+        _require_readable(entry)
         apply_entry(self.state, entry)
         if not (self._required_sequence and isinstance(record, INFORMATIONAL_TYPES)):
             self._required_sequence = entry.sequence

@@ -14,6 +14,7 @@ from hitless.orchestrator.runtime.jobs import rules
 from hitless.orchestrator.runtime.node_runner import NodeRunner
 from hitless.orchestrator.runtime.selection import require_budgets
 from hitless.orchestrator.runtime.survey import list_guests
+from hitless.orchestrator.runtime.switch_guards import require_reversible_switch
 from hitless.protocol.node_api import NodeStatus, StaleEpochError
 
 _log = logging.getLogger(__name__)
@@ -49,6 +50,7 @@ async def plan_job(
         return await _plan_update(environment, node, is_registered, is_manual=request.is_manual)
     if request.kind == "switch":
         status = await get_node_status(environment, name)
+        await require_reversible_switch(environment, node, request.release)
         return await _plan_switch(environment, node, "switch", request.release, status)
     if (reboot := environment.recorder.state.pending_reboots.get(name)) is None:
         return None

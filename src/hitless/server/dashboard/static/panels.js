@@ -94,6 +94,7 @@ function listOperationFacts({ status, hosts, other_nodes: otherNodes, fleet_obse
   const { next_window: nextWindow } = status;
   const isLate = finish > windowEnd && !nextWindow;
   let rollback = status.can_roll_back ? "possible" : "no longer possible";
+  if (status.is_finalize_pending) rollback = "possible, but finalize is requested";
   if (status.direction === "rollback") rollback = status.state === "paused" ? "paused" : "in progress";
   return [
     [hosts.length || !otherNodes.length ? "Hosts done" : "Nodes done", `${formatNumber(completedCount)} of ${formatNumber(totalCount)}`,
