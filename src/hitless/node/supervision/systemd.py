@@ -6,9 +6,14 @@ environment for the selected release. systemd, not the node agent, restarts it a
 
 import asyncio
 import contextlib
+import fnmatch
+import glob
+import itertools
 import logging
+import os
+import re
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from pathlib import Path
 from typing import Literal
 
@@ -26,6 +31,8 @@ from hitless.rpc.tasks import TaskSet
 
 _RETRY_INTERVAL_S = 1.0
 _UNIT_DIRECTORY = Path("/etc/systemd/system")
+_ENVIRONMENT_FILE = re.compile(r"^EnvironmentFiles?=(.+) \(ignore_errors=\w+\)$", re.MULTILINE)
+_ASSIGNMENT = re.compile(r"^\s*(\w+)\s*=", re.MULTILINE)
 _log = logging.getLogger(__name__)
 
 
@@ -100,6 +107,23 @@ def _prevent_start_at_boot(unit: str) -> None:
         raise ServiceError(f"cannot keep {unit} from starting at a boot: {error}") from None
 
 
+def _find_environment_problem(patterns: list[str], path: Path, names: Set[str]) -> str:
+    """`patterns` are the unit's loaded EnvironmentFile settings, of which a later one wins."""
+
+    def is_own(pattern: str) -> bool:
+        return fnmatch.fnmatchcase(os.path.realpath(path), os.path.realpath(pattern))
+
+    if not any(map(is_own, patterns)):
+        return f"it lacks EnvironmentFile={path}; add that, and run `systemctl daemon-reload`"
+    for pattern in itertools.takewhile(lambda item: not is_own(item), reversed(patterns)):
+        for later in glob.glob(pattern):
+            with contextlib.suppress(OSError):
+                text = Path(later).read_text(errors="replace")
+                if overridden := sorted(names & set(_ASSIGNMENT.findall(text))):
+                    return f"its later EnvironmentFile={later} overrides {overridden}"
+    return ""
+
+
 def _quote(value: str) -> str:
     """Quote as systemd.exec(5) describes for EnvironmentFile."""
     return '"' + "".join(f"\\{item}" if item in '"\\`$' else item for item in value) + '"'
@@ -115,6 +139,8 @@ class SystemdSupervisor:
         self._ready = False  # The selected release has started, and has once been ready.
         self._invocation_id = ""  # At the last query; empty without a process.
         self._ready_invocation_id = ""  # The last one that has passed `readiness_command`.
+        self._exited_invocation_id = ""  # The last ready one that systemd has not replaced.
+        self._exit_count = 0
         self._lock = asyncio.Lock()
         self._tasks = TaskSet()
 
@@ -143,6 +169,7 @@ class SystemdSupervisor:
 
     async def switch(self, release: StagedRelease) -> None:
         async with self._lock:
+            await self._require_environment_file(release)
             await self._prepare_stop(release)
             start_unix_s = time.time()
             try:
@@ -171,6 +198,16 @@ class SystemdSupervisor:
     async def query(self, name: str, argument: bytes) -> bytes:
         raise ServiceError(f"{self._name} is a systemd unit and answers no query")
 
+    async def _require_environment_file(self, release: StagedRelease) -> None:
+        """The file's header names the release of every later invocation, so each must read it."""
+        names, path = release.components[self._name].environment.keys(), self._environment_path
+        if not names:
+            return  # The unit alone determines what runs.
+        output = await self._run_systemctl(release, "show", "--property=EnvironmentFiles")
+        unit, patterns = get_unit(release, self._name), _ENVIRONMENT_FILE.findall(output)
+        if problem := _find_environment_problem(patterns, path, names):
+            raise ServiceError(f"unit={unit!r} would not run release {release.name}: {problem}")
+
     def _is_invocation_ready(self) -> bool:
         return self._ready and self._ready_invocation_id == self._invocation_id
 
@@ -179,12 +216,19 @@ class SystemdSupervisor:
         return dict(line.partition("=")[::2] for line in output.splitlines())
 
     async def _query_statuses(self) -> list[ProcessStatus]:
-        properties = await self._query_properties("MainPID,InvocationID,NRestarts")
+        serving_id = self._ready_invocation_id if self._ready and not self._lock.locked() else ""
+        properties = await self._query_properties("MainPID,InvocationID,NRestarts,ActiveState")
         if "MainPID" not in properties:
             unit = get_unit(self.release, self._name)
             raise ServiceError(f"unit={unit!r} of {self._name} is not a service")
-        self.restart_count = int(properties.get("NRestarts", 0))
         pid = int(properties["MainPID"])
+        # Without `Restart=`, NRestarts stays 0. A stop of this node agent holds the lock.
+        is_down = not pid and properties.get("ActiveState") in ("inactive", "failed")
+        is_unasked = serving_id == self._ready_invocation_id and not self._lock.locked()
+        if is_down and is_unasked and serving_id not in ("", "none", self._exited_invocation_id):
+            self._exited_invocation_id = serving_id
+            self._exit_count += 1
+        self.restart_count = int(properties.get("NRestarts", 0)) + self._exit_count
         self._invocation_id = invocation_id = properties["InvocationID"] if pid else ""
         if not pid:
             return []

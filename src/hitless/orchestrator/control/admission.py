@@ -60,7 +60,10 @@ def admit_next_node(builder: DecisionBuilder, backlog: Backlog) -> None:
     if is_wave_full and not occupancy.active_count:
         waves.advance_soak(builder)
     elif suspended_node:
-        if not is_wave_full:
+        start = builder.state.maintenances[suspended_node].start
+        node = NodePlan(start.node, backlog.part, start.strategy, start.runs_guests)
+        change_s = estimate_change_s(operation.plan, node)
+        if not is_wave_full and _fits_window(builder, occupancy, suspended_node, change_s):
             _resume_node(builder, role, occupancy, suspended_node)
     elif early_hosts and not (is_wave_full or candidates):
         reboot_s = _estimate_reboot_s(builder, backlog.part)

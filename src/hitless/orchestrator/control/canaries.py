@@ -5,6 +5,7 @@ from collections.abc import Container
 from hitless.orchestrator.control.actions import CheckMigration, FindCordonedHosts
 from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.fleet import Backlog, FleetCache
+from hitless.orchestrator.model.soak_state import get_canary_class
 from hitless.orchestrator.model.state import Operation
 
 _RETRY_INTERVAL_S = 1.0
@@ -39,15 +40,17 @@ def list_changing_canaries(builder: DecisionBuilder, part: str) -> list[str]:
         if item.start.role == part
         and uses_canaries(operation, part)
         and not (item.is_suspended or item.is_early or node in builder.state.deferred_hosts)
-        and not operation.soaks.has_soaked(part, node)
+        and not operation.soaks.has_soaked(part, node, item.start.strategy)
     ]
 
 
 def list_covered_classes(builder: DecisionBuilder, part: str) -> set[str]:
-    """Return the hardware classes that have soaked, or have a canary."""
-    soaks = builder.operation.soaks
-    canaries = (*soaks.canaries.get(part, ()), *list_changing_canaries(builder, part))
-    return {*soaks.soaked_classes.get(part, ()), *map(soaks.get_class, canaries)}
+    """Return the canary classes that have soaked, or have a canary."""
+    soaks, maintenances = builder.operation.soaks, builder.state.maintenances
+    changes = (maintenances[node].start for node in list_changing_canaries(builder, part))
+    return soaks.list_canary_classes(part).union(
+        soaks.soaked_classes.get(part, ()), *map(soaks.list_proven_classes, changes)
+    )
 
 
 def require_migration_checks(builder: DecisionBuilder, backlog: Backlog) -> bool:
@@ -82,7 +85,7 @@ def awaits_migration_check(fleet: FleetCache, checked: Container[tuple[str, int]
             node
             for node, item in state.maintenances.items()
             if item.start.role == part
-            and not (item.is_suspended or soaks.has_soaked(part, node))
+            and not (item.is_suspended or soaks.has_soaked(part, node, item.start.strategy))
             and any(action in ("switch", "verify") for action, _ in item.succeeded)
         }
         if any((h, soaks.attempt_index) not in checked for h in hosts - state.deferred_hosts):
@@ -104,7 +107,11 @@ def list_canary_candidates(builder: DecisionBuilder, backlog: Backlog) -> list[s
     if chosen or not uses_canaries(operation, part):
         return chosen
     covered = list_covered_classes(builder, part)
-    classes = [nodes for key, nodes in backlog.classes.items() if key not in covered]
+    classes = [  # A canary that reboots also stands for the nodes that do not.
+        nodes
+        for key, nodes in backlog.classes.items()
+        if key not in covered and get_canary_class(key, "reboot") not in backlog.classes
+    ]
     cordoned: frozenset[str] | None = frozenset()
     if classes and backlog.role.runs_guests:
         cordoned = builder.observe(FindCordonedHosts(part, operation.wave_index))

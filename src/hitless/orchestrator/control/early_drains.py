@@ -6,6 +6,7 @@ Such a host is in maintenance, but keeps its release, so the canaries stay the o
 from hitless.orchestrator.control import canaries, waves
 from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.fleet import Backlog
+from hitless.orchestrator.model.soak_state import get_canary_class
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.planning.schedule import compute_remaining_ramp_s
 
@@ -43,4 +44,5 @@ def find_early_canary(builder: DecisionBuilder, part: str) -> str | None:
     if not (hosts and canaries.uses_canaries(operation, part)):
         return None
     covered = canaries.list_covered_classes(builder, part)
-    return next((host for host in hosts if operation.soaks.get_class(host) not in covered), None)
+    classes = {host: get_canary_class(operation.soaks.get_class(host), "reboot") for host in hosts}
+    return next((host for host in hosts if classes[host] not in covered), None)

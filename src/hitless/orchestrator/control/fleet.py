@@ -16,6 +16,7 @@ from hitless.orchestrator.control.wait_table import WaitTable
 from hitless.orchestrator.driver import Blocker, Member, Node
 from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES, DrainScope
 from hitless.orchestrator.model.plan import NodePlan
+from hitless.orchestrator.model.soak_state import get_canary_class
 from hitless.orchestrator.model.state import JournalState, Operation
 from hitless.orchestrator.model.waits import Wait
 from hitless.orchestrator.planning.planner import order_nodes
@@ -49,7 +50,7 @@ class Backlog:
         default_factory=collections.OrderedDict
     )
     rack_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
-    # The same nodes, drained or not, by hardware class.
+    # The same nodes, drained or not, by canary class.
     classes: dict[str, collections.OrderedDict[str, NodePlan]] = dataclasses.field(
         default_factory=dict
     )
@@ -81,7 +82,8 @@ class Backlog:
         return list(filter(None, map(self.get_node, names)))
 
     def add_node(self, node: NodePlan, *, is_first: bool) -> None:
-        nodes = self.classes.setdefault(node.hardware_class, collections.OrderedDict())
+        key = get_canary_class(node.hardware_class, node.strategy)
+        nodes = self.classes.setdefault(key, collections.OrderedDict())
         nodes[node.name] = node
         nodes.move_to_end(node.name, last=not is_first)
         if node.runs_guests and node.strategy in DRAIN_SCOPES:
@@ -97,9 +99,10 @@ class Backlog:
         self.waiting.remove_node(name)
         if (node := self.get_node(name)) is None:
             return
-        del self.classes[node.hardware_class][name]
-        if not self.classes[node.hardware_class]:
-            del self.classes[node.hardware_class]
+        key = get_canary_class(node.hardware_class, node.strategy)
+        del self.classes[key][name]
+        if not self.classes[key]:
+            del self.classes[key]
         if self.drain_nodes.pop(name, None):
             del self.drain_scopes[name]
         else:

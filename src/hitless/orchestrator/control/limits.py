@@ -122,10 +122,10 @@ def is_halted(state: JournalState, operation: Operation, jobs: JobObservations) 
     """Whether a drain in progress must start no migration or reboot.
 
     A closing window stops admission only: a host in maintenance was admitted because it fits.
+    That is no longer known once the same pause has halted it for another reason.
     """
     if has_active_job(state, jobs) or operation.rollback_requested_by is not None:
         return True
     if any(item.harm and item.has_slot for item in state.maintenances.values()):
         return forbids_restores(operation)  # A rebooted host has to be drained in the pause.
-    blockers = operation.pause.blockers if operation.pause else ()
-    return any(blocker.reason != "window_closing" for blocker in blockers)
+    return operation.is_halted

@@ -1,6 +1,7 @@
 """Decides when the health is checked, when blockers become a pause, and when a pause ends."""
 
-from collections.abc import Iterable
+import collections
+from collections.abc import Collection, Container, Iterable
 
 from hitless.orchestrator.control.actions import CheckHealth, Health
 from hitless.orchestrator.control.builder import DecisionBuilder
@@ -85,7 +86,7 @@ def merge_failures(operation: Operation, failures: Iterable[Failure]) -> records
     """Return the pause that includes `failures`, or None if the current one does."""
     current = operation.pause or records.Paused((), needs_resume=False)
     merged = _index_blockers(current.blockers)
-    needs_resume = current.needs_resume
+    needs_resume, lasting = current.needs_resume, list[Blocker]()
     for failure in failures:
         needs_resume |= failure.needs_operator
         for blocker in failure.blockers:
@@ -95,8 +96,29 @@ def merge_failures(operation: Operation, failures: Iterable[Failure]) -> records
             needs_resume |= isinstance(blocker, LastingBlocker)
             key = blocker.reason, blocker.subject
             merged.setdefault(key, Blocker(*key, blocker.detail))
-    pause = records.Paused(tuple(merged.values())[:MAX_BLOCKER_COUNT], needs_resume)
+            if failure.needs_operator or isinstance(blocker, LastingBlocker):
+                lasting.append(merged[key])
+    pause = records.Paused(_limit_blockers(merged.values(), set(lasting)), needs_resume)
     return pause if pause != current else None
+
+
+def _limit_blockers(
+    blockers: Collection[Blocker], lasting: Container[Blocker] = ()
+) -> tuple[Blocker, ...]:
+    """Keep every reason, and those that need an operator before any that may end by itself."""
+    if len(blockers) <= MAX_BLOCKER_COUNT:
+        return tuple(blockers)
+
+    def is_transient(item: Blocker) -> bool:
+        return item.reason not in _REASONS_THAT_NEED_RESUME and item not in lasting
+
+    ranks, counts = {}, collections.Counter[str]()
+    for item in sorted(blockers, key=is_transient):
+        index = counts[item.reason]
+        ranks[item] = index > 0, is_transient(item), index
+        counts[item.reason] += 1
+    kept = set(sorted(ranks, key=ranks.__getitem__)[:MAX_BLOCKER_COUNT])
+    return tuple(item for item in ranks if item in kept)
 
 
 def monitor_health(builder: DecisionBuilder) -> None:
@@ -158,7 +180,7 @@ def _decide_transient_pause(
         *builder.blockers,
         *health.node_agent_blockers,
     )
-    if current := _index_blockers(blockers[:MAX_BLOCKER_COUNT]):
+    if current := _index_blockers(_limit_blockers(_index_blockers(blockers).values())):
         if current.keys() == _index_blockers(pause.blockers).keys():
             return None
         return add_refusal(builder, records.Paused(tuple(current.values()), needs_resume=False))

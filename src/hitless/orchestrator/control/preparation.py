@@ -32,7 +32,7 @@ def prestart_successors(builder: DecisionBuilder) -> None:
                 break
             if (node := backlog.queue[name]).strategy == "reboot":
                 continue
-            if not uses_canaries or operation.soaks.has_soaked(backlog.part, node.name):
+            if not uses_canaries or operation.soaks.has_soaked(backlog.part, name, node.strategy):
                 builder.start(actions.PrestartSuccessors(node.name, backlog.part))
                 free_count -= 1
 

@@ -26,7 +26,9 @@ _MAX_LOSSY_RACK_COUNT = 2  # At a time. Loss in more racks implicates the releas
 def is_proven(state: JournalState, operation: Operation, maintenance: Maintenance) -> bool:
     """Whether the maintenance changes a host, as others have before it in the same class."""
     start = maintenance.start
-    has_soaked = not operation.is_analyzed or operation.soaks.has_soaked(start.role, start.node)
+    has_soaked = not operation.is_analyzed or operation.soaks.has_soaked(
+        start.role, start.node, start.strategy
+    )
     return start.runs_guests and has_soaked and not is_canary(state, operation, start.node, ())
 
 

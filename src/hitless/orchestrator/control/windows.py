@@ -8,6 +8,7 @@ from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.state import Maintenance
 
 _MAX_TIMER_S = 60.0  # The wall clock can jump, and timers are monotonic.
+_LATE_DETAIL = "its change no longer fits the window"
 
 
 def _is_time_reached(builder: DecisionBuilder, unix_s: float) -> bool:
@@ -19,6 +20,10 @@ def follow_schedule(builder: DecisionBuilder) -> None:
     """Between two windows the operation is paused. Call it before anything can start."""
     operation, now = builder.operation, builder.now.unix_s
     if not operation.policy.is_scheduled:
+        if not (operation.awaits_finalize or builder.state.is_format_limited()):
+            for maintenance in builder.state.maintenances.values():
+                if maintenance.was_halted and maintenance.start.strategy != "switch":
+                    withdraw_if_late(builder, maintenance, operation.window_end, _LATE_DETAIL)
         return
     if operation.is_window_closed and operation.pause:
         builder.blockers += (b for b in operation.pause.blockers if b.reason == "window_closing")
@@ -33,7 +38,7 @@ def follow_schedule(builder: DecisionBuilder) -> None:
         return
     deadline = operation.window_end - operation.window_margin_s / 2
     for maintenance in builder.state.maintenances.values():
-        withdraw_if_late(builder, maintenance, deadline, "its change no longer fits the window")
+        withdraw_if_late(builder, maintenance, deadline, _LATE_DETAIL)
     if has_ended and not operation.pause:
         builder.may_start = False
         builder.blockers.append(Blocker("window_closing", "window", "no window is open"))

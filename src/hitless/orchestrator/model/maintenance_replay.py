@@ -54,6 +54,8 @@ def apply_to_maintenance(
 ) -> None:
     record, node = entry.record, maintenance.start.node
     match record:
+        case records.BaselineRecorded(blockers=blockers) if blockers:
+            maintenance.unaccepted = record
         case records.BaselineRecorded(_, baseline):
             maintenance.baseline = baseline
         case records.ActionStarted(_, action):

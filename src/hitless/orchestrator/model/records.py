@@ -127,6 +127,8 @@ class BaselineRecorded(_Tagged, frozen=True):
 
     node: str
     baseline: bytes
+    # If any: the node has failed, and nothing changes until an operator resumes and accepts them.
+    blockers: tuple[Blocker, ...] = ()
 
 
 class ActionStarted(_Tagged, frozen=True):

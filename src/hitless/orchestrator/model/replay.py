@@ -193,6 +193,9 @@ def _start_operation(
         release_history.start_upgrade(state, plan)
     for maintenance in state.maintenances.values():
         maintenance.is_retried = maintenance.is_early = maintenance.is_withdrawn = False
+        if not is_upgrade:  # A corrected release has to pass the gate that has failed.
+            maintenance.accept_failure()
+        maintenance.unaccepted, maintenance.was_halted = None, False
         maintenance.is_suspended = is_replacement and not (
             maintenance.job or maintenance.is_removed
         )
@@ -275,6 +278,10 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             if _is_closing(record):  # Its blocker can outlast the start of the next window.
                 has_ended = time >= operation.window_end
                 operation.is_window_closed |= has_ended or not _is_closing(operation.pause)
+            if any(item.reason != "window_closing" for item in record.blockers):
+                operation.is_halted = True
+                for maintenance in state.maintenances.values():
+                    maintenance.was_halted = True
             operation.pause = record
             operation.allows_restores &= not entry.actor
             if any(item.reason == "journal_restored" for item in record.blockers):
@@ -286,6 +293,8 @@ def _apply_to_operation(state: JournalState, operation: Operation, entry: record
             if entry.actor:
                 operation.automatic_resume_count, operation.resume_sequence = 0, entry.sequence
                 operation.baselines.clear()  # The operator accepts the guests as they are.
+                for maintenance in state.maintenances.values():
+                    maintenance.accept_failure()
                 if operation.pause and any(
                     b.reason == "signal_failed" for b in operation.pause.blockers
                 ):

@@ -5,6 +5,12 @@ import dataclasses
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.analysis import Comparison
+from hitless.orchestrator.model.plan import Strategy
+
+
+def get_canary_class(hardware_class: str, strategy: Strategy) -> str:
+    """A node that is switched in place proves nothing about the platform that the others boot."""
+    return f"{hardware_class}\nreboot" if strategy == "reboot" else hardware_class
 
 
 @dataclasses.dataclass
@@ -29,25 +35,36 @@ class SoakState:
     def get_class(self, node: str) -> str:
         return self.hardware_classes.get(node, "")
 
-    def has_soaked(self, part: str, node: str) -> bool:
-        """Whether the hardware class of `node` has soaked."""
-        return self.get_class(node) in self.soaked_classes.get(part, ())
+    def has_soaked(self, part: str, node: str, strategy: Strategy) -> bool:
+        """Whether that change has soaked in the hardware class of `node`."""
+        return get_canary_class(self.get_class(node), strategy) in self.soaked_classes.get(part, ())
+
+    def list_proven_classes(self, change: records.MaintenanceStarted) -> set[str]:
+        """Return the canary classes that a soak of `change` covers. A reboot includes a switch."""
+        hardware_class = self.get_class(change.node)
+        return {hardware_class, get_canary_class(hardware_class, change.strategy)}
 
     def add_change(self, start: records.MaintenanceStarted) -> None:
         self.changes.pop(start.node, None)
         self.changes[start.node] = start
-        if not self.has_soaked(start.role, start.node):
+        if not self.has_soaked(start.role, start.node, start.strategy):
             self.canaries.setdefault(start.role, set()).add(start.node)
 
     def remove_change(self, node: str, part: str) -> None:
         """After harm, the node's class needs another canary."""
         self.changes.pop(node, None)
         self.canaries.get(part, set()).discard(node)
-        self.soaked_classes.get(part, set()).discard(self.get_class(node))
+        classes = (self.get_class(node), get_canary_class(self.get_class(node), "reboot"))
+        self.soaked_classes.get(part, set()).difference_update(classes)
 
     def accept_canaries(self, part: str) -> None:
-        classes = map(self.get_class, self.canaries.pop(part, ()))
-        self.soaked_classes.setdefault(part, set()).update(classes)
+        self.soaked_classes.setdefault(part, set()).update(self.list_canary_classes(part))
+        self.canaries.pop(part, None)
+
+    def list_canary_classes(self, part: str) -> set[str]:
+        nodes = self.canaries.get(part, set())
+        proven = (self.list_proven_classes(self.changes[n]) for n in nodes if n in self.changes)
+        return set(map(self.get_class, nodes)).union(*proven)
 
     def accept_host_canaries(self) -> None:
         for part, nodes in list(self.canaries.items()):

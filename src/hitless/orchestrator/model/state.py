@@ -39,6 +39,8 @@ class Maintenance:
     has_actions: bool = False
     failure: tuple[Blocker, ...] = ()
     harm: tuple[Blocker, ...] = ()  # It only restores the node, because of these.
+    unaccepted: records.BaselineRecorded | None = None  # Of a failure that awaits a resume.
+    was_halted: bool = False  # A pause has delayed it, so it may no longer fit the window.
     losses: tuple[Blocker, ...] = ()  # Of its latest LossFound.
     is_removed: bool = False  # By `host remove`, since it started.
     is_reversed: bool = False  # It reverts the work of another operation or maintenance.
@@ -54,6 +56,10 @@ class Maintenance:
     @property
     def job(self) -> records.JobStarted | None:
         return self.start if isinstance(self.start, records.JobStarted) else None
+
+    def accept_failure(self) -> None:
+        if self.unaccepted:
+            self.baseline, self.unaccepted = self.unaccepted.baseline, None
 
     def follows_calendar(self, operation: "Operation") -> bool:
         """A job, a restore and the maintenance of a replaced operation are never delayed."""
@@ -99,6 +105,7 @@ class Operation:
     # `JournalState.completed_releases` at its start.
     initial_releases: dict[tuple[str, str], str] = dataclasses.field(default_factory=dict)
     pause: records.Paused | None = None
+    is_halted: bool = False  # The pause has had a cause other than the window, or still has.
     paused_at: float = 0
     paused_s: float = 0
     automatic_resume_count: int = 0  # Since the last progress or operator's resume.
@@ -260,7 +267,7 @@ class Operation:
     def end_pause(self, time: float) -> None:
         if self.pause:
             self.paused_s += time - self.paused_at
-            self.pause, self.is_window_closed = None, False
+            self.pause, self.is_window_closed, self.is_halted = None, False, False
 
 
 @dataclasses.dataclass

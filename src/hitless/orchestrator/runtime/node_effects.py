@@ -118,9 +118,9 @@ class NodeEffects:
                 await self._actions.prepare_reboot()
             case effects.RunHook(kind, release):
                 return tuple(await environment.run_hooks(kind, node, release))
-            case effects.RecordBaseline():
+            case effects.RecordBaseline(_, blockers):
                 baseline = await call(lambda: driver.record_baseline(node))
-                recorder.submit(records.BaselineRecorded(node, baseline))
+                recorder.submit(records.BaselineRecorded(node, baseline, blockers))
             case effects.RenewBaseline():
                 await gates.renew_baseline(environment, node)
             case effects.WaitForExits(_, timeout_s):

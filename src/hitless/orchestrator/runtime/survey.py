@@ -79,11 +79,19 @@ async def list_hosts(environment: Environment) -> dict[str, Host]:
 async def add_hardware_classes(
     environment: Environment, survey: Survey, nodes: list[NodePlan]
 ) -> list[NodePlan]:
-    async def fetch_class(node: str) -> str:
-        return await call_with_retry(lambda: fetch_hardware_class(environment.nodes, node), node)
+    """A node that the survey has skipped keeps its previous class, or else is asked only once."""
 
+    async def fetch_class(node: str) -> str:
+        retry_s = NODE_RETRY_S if node in survey.statuses else 0
+        return await call_with_retry(
+            lambda: fetch_hardware_class(environment.nodes, node), node, retry_s
+        )
+
+    previous = environment.recorder.state.operation
     classes = {name: node.hardware_class for name, node in survey.nodes.items()}
-    unknown = [name for name in survey.statuses if not classes[name]]
+    for name in classes.keys() - survey.statuses.keys():
+        classes[name] = classes[name] or (previous.soaks.get_class(name) if previous else "")
+    unknown = [name for name in classes if not classes[name] and name not in survey.unreachable]
     classes |= (await map_concurrently(fetch_class, unknown))[0]
     return [msgspec.structs.replace(node, hardware_class=classes[node.name]) for node in nodes]
 

@@ -84,6 +84,7 @@ class SubmitIntent(Effect[None], frozen=True):
 
 class RecordBaseline(Effect[None], frozen=True):
     purpose: str
+    blockers: Blockers = ()  # See BaselineRecorded.
 
 
 class RenewBaseline(Effect[None], frozen=True):

@@ -93,8 +93,15 @@ def _may_be_overloaded_rack(node: NodeContext, blockers: Blockers) -> bool:
 def fail_in_maintenance(node: NodeContext, blockers: Blockers) -> NoReturn:
     """No restore is possible or would help. A resume accepts the guests as they are now."""
     node.require(effects.Report(blockers, needs_operator=True))
-    node.require(effects.RecordBaseline("failed"))
+    node.require(effects.RecordBaseline("failed", blockers))
     raise BlockedError(*blockers)
+
+
+def require_accepted_failure(node: NodeContext) -> None:
+    """Only an operator ends the wait: no new leader, deferral or other retry does."""
+    if failure := node.maintenance.unaccepted:
+        node.require(effects.Report(failure.blockers, needs_operator=True))
+        raise BlockedError(*failure.blockers)
 
 
 def _run_gate(

@@ -68,6 +68,7 @@ def _advance_operation(node: NodeContext) -> NoReturn:
     node.require(effects.Commit())
     if attempt.is_adopted and not node.require(effects.CheckRegistered()):
         _conclude(node, "abandoned")
+    gate.require_accepted_failure(node)
     if node.goal.kind == "withdraw":
         if _may_have_rebooted(node) and (blockers := node.require(effects.CheckUnknownHost())):
             raise BlockedError(*blockers)

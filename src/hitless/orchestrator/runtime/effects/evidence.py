@@ -297,7 +297,7 @@ class EvidenceCollector:
                     item.job
                     or item.harm
                     or item.is_early
-                    or soaks.has_soaked(item.start.role, node)
+                    or soaks.has_soaked(item.start.role, node, item.start.strategy)
                 ):
                     parts[node] = item.start.role
         return {n for n, part in parts.items() if f"role:{part}" not in operation.finished_steps}
