@@ -10,6 +10,10 @@ dead and uncordoned.
 **Fix.** A ready invocation whose unit becomes `inactive` or `failed`, outside any step of the node agent, counts as one
 too.
 
+**A failed attempt.** That alone changed nothing. The exit makes the node unreachable at once, and the analyzer then no
+longer took it for a canary, and waited for a second event. It now remembers that
+(`test_exit_that_makes_a_canary_unreachable_is_harm`).
+
 **Cost.** An operator's `systemctl stop` of a canary is harm as well, since systemd reports it like an exit with code 0.
 
 **Tests.** `test_exit_counts_once_with_or_without_a_restart`.

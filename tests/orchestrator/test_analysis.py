@@ -170,3 +170,13 @@ def test_rare_failures_in_few_trials_stay_undecided_until_enough_trials_succeed(
         analyzer.add_interval(Interval(elapsed_s, {"canary": NodeState("host", "canary")}, samples))
         undecided_s += [elapsed_s] * bool(analyzer.list_undecided())
     assert undecided_s == list(range(30, 55))
+
+
+@pytest.mark.parametrize(("phase", "is_harmful"), [("canary", True), ("changed", False)])
+def test_exit_that_makes_a_canary_unreachable_is_harm(phase, is_harmful):
+    analyzer = Analyzer([RESTARTS], {})
+    for time_s, (current_phase, count) in enumerate([(phase, 0), ("unreachable", 1)]):
+        nodes = {"node": NodeState("host", current_phase, "host")}
+        samples = [Sample("node", RESTARTS.name, failure_count=count)]
+        harmful = analyzer.add_interval(Interval(time_s, nodes, samples))
+    assert bool(harmful) == is_harmful

@@ -33,6 +33,7 @@ class _Subject:
     series: Series
     test: SequentialTest | None = None
     score: float = 0
+    is_canary: bool = False  # Also while the phase is "unreachable", which its crash can cause.
     harm: Comparison | None = None  # The numbers at the rejection, which ends the test.
     # For each recent block, whether it exceeds its reference by the metric's `gross_effect`.
     gross_blocks: collections.deque[bool] = dataclasses.field(
@@ -205,6 +206,8 @@ class Analyzer:
                 # The other roles' slowdown applies only to a past of the same period as theirs.
                 subject.series.replace_history_with_latest()
             subject.state = state
+            if state.phase != "unreachable":
+                subject.is_canary = state.phase == "canary"
             if subject.series.add_sample(sample, interval.monotonic_s):
                 subjects.append(subject)
                 if is_latency and not is_shared:
@@ -255,8 +258,8 @@ class Analyzer:
         subject.test.add_block(grade)
         subject.score = subject.test.score
         if series.metric.kind == "event":
-            is_canary = subject.state.phase == "canary"
-            subject.score = 1 if is_canary else subject.test.worse_count / _HARMFUL_EVENT_COUNT
+            harmful_count = 1 if subject.is_canary else _HARMFUL_EVENT_COUNT
+            subject.score = subject.test.worse_count / harmful_count
 
     def _find_past(self, subject: _Subject) -> float | None:
         """A node that was not observed before its change takes the worst past of its role."""
