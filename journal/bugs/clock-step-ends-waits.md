@@ -12,4 +12,8 @@ At first each success restarted that hour, so a receiver that refuses one kind o
 
 **Cost.** A new leader repeats a failing delivery for another hour, and later events wait behind it.
 
-**Limit.** Leaders share no monotonic clock, so a new one whose clock is ahead still shortens a soak, to the 60 s that it observes itself.
+**A new leader** whose clock was ahead still shortened a soak, to the 60 s that it observes itself. A standby now notes on its monotonic
+clock when it reads a soak's start, and counts from there (`test_standby_whose_clock_is_ahead_does_not_shorten_a_soak`). That needs no
+record of the elapsed time, and can lengthen a soak by the standby's lag.
+
+**Limit.** A server that starts during the soak, and then leads, has only its wall clock.

@@ -11,9 +11,11 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.policy import DEFAULT_WINDOW_S
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.runtime.manual import ManualOperations
+from hitless.orchestrator.runtime.recorder import Recorder
 from hitless_lab.simulator.driver import SimulatedDriver
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.test_canaries import set_loss, wait_for_reversal
+from tests.orchestrator.test_parts import MemoryJournal
 from tests.orchestrator.test_replacement import FIX, create_cloud, pause_upgrade
 from tests.orchestrator.test_schedules import REBOOTS, list_times
 
@@ -152,3 +154,28 @@ async def test_chosen_window_of_the_default_length_does_not_start_again():
         await asyncio.sleep(60)
         await cloud.resume()
         assert cloud.get_status().window_end - cloud.get_status().started_at <= DEFAULT_WINDOW_S
+
+
+@on_virtual_loop
+async def test_standby_whose_clock_is_ahead_does_not_shorten_a_soak(monkeypatch):
+    async with Cloud() as cloud:
+        journal, clock = MemoryJournal(), cloud.world.clock
+        journal.entries = cloud.world.journal
+        standby = Recorder(journal, clock)
+
+        def promote_standby(leader_journal, *_):
+            standby._journal = leader_journal
+            return standby
+
+        await cloud.apply(soak_s=300)
+        while not (standby.state.operation and standby.state.operation.soak_started_at):
+            await asyncio.sleep(1)
+            await standby.load()
+        get_time = clock.get_time
+        monkeypatch.setattr(clock, "get_time", lambda: get_time() + 600)
+        monkeypatch.setattr("hitless.orchestrator.runtime.core.Recorder", promote_standby)
+        cloud.leaders.kill()
+        await asyncio.sleep(290)
+        assert cloud.list_records(records.SoakFinished) == []
+        await asyncio.sleep(30)
+        assert cloud.list_records(records.SoakFinished) != []

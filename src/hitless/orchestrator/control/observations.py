@@ -59,6 +59,7 @@ class RunObservations:
     started_s: float
     manifest: Manifest | None  # Of the newer release; None if its bundle is missing.
     has_signals: bool = False
+    soak_starts_s: Mapping[float, float] = dataclasses.field(default_factory=dict)  # See Recorder.
     needs_restart: bool = False  # A record has outdated all of this.
     fleet: FleetCache = dataclasses.field(init=False)
     placement: Placement = dataclasses.field(default_factory=Placement)

@@ -122,9 +122,10 @@ def may_end_soak(
     commit = actions.CommitSoakStart(name, started_at)
     if not (builder.require(commit) and (outcome := builder.get_outcome(commit))):
         return False
-    # Only the part before this leader is measured by the wall clock, which can jump.
-    earlier_s = max(outcome.started.unix_s - started_at, 0)
-    end_s = outcome.started.monotonic_s - earlier_s + get_soak_s(builder.operation, name)
+    # Only a server that has started during the soak needs the wall clock, which can jump.
+    start_s = outcome.started.monotonic_s - max(outcome.started.unix_s - started_at, 0)
+    start_s = builder.observed.soak_starts_s.get(started_at, start_s)
+    end_s = start_s + get_soak_s(builder.operation, name)
     checked_s = math.inf
     is_elapsed = builder.is_due(end_s) and not _awaits_expansion(builder.operation, name)
     if is_elapsed and _require_evidence(builder, name, started_at):

@@ -184,6 +184,7 @@ class _OperationRun:
         started_s = asyncio.get_running_loop().time()
         self.observed = RunObservations(state, operation, started_s, manifest)
         self.observed.has_signals = environment.signals is not None
+        self.observed.soak_starts_s = environment.recorder.soak_starts_s
         self._environment = environment
         self._recorder = environment.recorder
         self._effects = OperationEffects(environment, self.observed.fleet, self, jobs, evidence)

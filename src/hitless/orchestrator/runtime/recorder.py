@@ -43,6 +43,7 @@ _DETAIL_RECORDS = (
     records.MigrationStarted,
     records.MigrationFinished,
 )
+_SOAK_START_RECORDS = (records.SoakStarted, records.StepSoakStarted)
 Subscriber = Callable[[records.Event], None]
 Watcher = Callable[[records.Record], None]
 _warnings = WarningThrottle(logging.getLogger(__name__))
@@ -66,6 +67,9 @@ class Recorder:
         self.committed_sequence = 0
         self.revision = 0
         self.outage_cause = ""  # Of the call that `retry_call` is repeating.
+        # By a soak's journaled start time: the monotonic time at which this standby read it.
+        self.soak_starts_s: dict[float, float] = {}
+        self._has_loaded = False
         self._journal = journal
         self._clock = clock
         self._snapshots = snapshots
@@ -96,7 +100,9 @@ class Recorder:
         entries = await self.retry_call(lambda: self._journal.read(self.state.sequence))
         for entry in entries:
             apply_entry(self.state, entry)
-        self.committed_sequence = self.state.sequence
+            if self._has_loaded and isinstance(entry.record, _SOAK_START_RECORDS):
+                self.soak_starts_s[entry.time] = asyncio.get_running_loop().time()
+        self.committed_sequence, self._has_loaded = self.state.sequence, True
 
     async def _load_snapshot(self, snapshots: SnapshotStore) -> None:
         content = await self.retry_call(lambda: snapshots.load_snapshot(compute_snapshot_format()))
