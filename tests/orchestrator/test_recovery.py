@@ -293,10 +293,10 @@ async def test_node_that_joins_before_the_first_upgrade_is_no_lost_upgrade():
 
 @on_virtual_loop
 async def test_untouched_host_is_not_undone_after_a_restore():
-    async with Cloud(fleet={"reboot_required_ranges": [[0, 0]]}) as cloud:
-        await cloud.apply(soak_s=60, canary_hosts=(cloud.hosts[5],))
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 1]]}) as cloud:
+        await cloud.apply(soak_s=60, canary_hosts=(cloud.hosts[1], cloud.hosts[5]))
         await cloud.wait_for_soak("wave:1")
-        assert cloud.list_changed_hosts() == [cloud.hosts[5]]
+        assert cloud.list_changed_hosts() == [cloud.hosts[1], cloud.hosts[5]]
         await restore_journal(cloud, len(cloud.world.journal))
         await cloud.wait_for_state("paused")
         await cloud.roll_back()
