@@ -203,7 +203,10 @@ class SystemdSupervisor:
         names, path = release.components[self._name].environment.keys(), self._environment_path
         if not names:
             return  # The unit alone determines what runs.
-        output = await self._run_systemctl(release, "show", "--property=EnvironmentFiles")
+        properties = "--property=EnvironmentFiles,LoadState,MainPID"
+        output = await self._run_systemctl(release, "show", properties)
+        if "MainPID=" not in output or "LoadState=not-found" in output:
+            return  # The restart names that cause.
         unit, patterns = get_unit(release, self._name), _ENVIRONMENT_FILE.findall(output)
         if problem := _find_environment_problem(patterns, path, names):
             raise ServiceError(f"unit={unit!r} would not run release {release.name}: {problem}")
