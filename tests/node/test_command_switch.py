@@ -1,13 +1,18 @@
 """`switch = "command"`, for software that the node agent neither starts nor stops."""
 
+import asyncio
+import contextlib
+
 import pytest
 
 from hitless.protocol.bundle import BundleError
 from hitless.protocol.diagnostics import DIAGNOSTICS_QUERY, decode_diagnostics
+from hitless.protocol.node_api import NodeUnreachableError
+from tests.node.test_steps import REBOOT
 from tests.support.waiting import wait_until
 
 
-def build_bundle(node, release, script="true", **fields):
+def build_bundle(node, release, script="true", reboot=None, **fields):
     """The software is the file `version`, which the command replaces."""
     prefix = f"cd {node.directory}; "
     component = {
@@ -19,7 +24,8 @@ def build_bundle(node, release, script="true", **fields):
         "readiness_command": ["sh", "-c", f"{prefix}grep -x $VERSION version"],
         "start_timeout_s": 2,
     }
-    return node.build_bundle(release, format_version=3, components=[component | fields])
+    keys = {"reboot": reboot} if reboot else {}
+    return node.build_bundle(release, format_version=3, components=[component | fields], **keys)
 
 
 @pytest.fixture
@@ -53,6 +59,41 @@ async def test_failed_switch_runs_the_previous_command(installed_node, script, e
     assert outcome.state == "failed"
     assert expected in outcome.detail
     assert (await node.wait_until_settled())["service"].release == "1"
+    assert list_runs(node) == ["2", "1"]
+
+
+async def test_boot_into_a_release_leaves_its_command_to_a_switch(installed_node):
+    node = installed_node
+    await node.client.stage(node.name, bundle := build_bundle(node, "2", reboot=REBOOT))
+    await node.client.reboot(node.name, "reboot", "2", "boot-1", "2")
+    await wait_until((node.directory / "marker").exists)
+    node.power_off()
+    (node.directory / "boot_id").write_text("boot-2\n")
+    assert (await node.start())["service"].release == "1"
+    assert (await node.switch_to(bundle, "step")).state == "succeeded"
+    assert list_runs(node) == ["2"]
+
+
+async def test_previous_command_runs_after_an_interrupted_one(installed_node):
+    """The probe of release 1 passes throughout."""
+    node, previous = installed_node, build_bundle(installed_node, "1")
+    script = f"cd {node.directory}; echo 2 >>runs; until [ -e released ]; do sleep 0.1; done"
+    bundle = build_bundle(node, "2", command=["sh", "-c", script], start_timeout_s=60)
+    switch = asyncio.create_task(node.switch_to(bundle, "up"))
+    await wait_until(lambda: list_runs(node))
+    node.kill_agent()
+    await asyncio.gather(switch, return_exceptions=True)
+    (node.directory / "released").touch()
+    start = asyncio.create_task(node.start())  # It returns once the component serves.
+
+    async def has_cause():
+        with contextlib.suppress(NodeUnreachableError):
+            reply = await node.client.query(node.name, "service", DIAGNOSTICS_QUERY)
+            return "a switch did not finish" in decode_diagnostics(reply).describe_cause()
+
+    await wait_until(has_cause)
+    assert (await node.switch_to(previous, "down")).state == "succeeded"
+    assert (await start)["service"].release == "1"
     assert list_runs(node) == ["2", "1"]
 
 

@@ -131,15 +131,23 @@ class NodeAgent:
                 del self._state.steps[record.step_id]  # It had no effect; the leader repeats it.
 
     def _select_for_boot(self, release: StagedRelease) -> Selection:
-        """A component that has a step of its own keeps its release."""
+        """A component that has a step of its own keeps its release.
+
+        So does one with `switch = "command"`, until the switch that follows the boot.
+        """
         staged = self._releases.staged
+        external = {name for name, item in release.components.items() if item.switch == "command"}
+        started = {name: release.name for name in release.components if name not in external}
         kept = {
             name: selected
             for name, selected in self._state.selected.items()
             if selected in staged
-            and name in staged[selected].manifest.list_separate_components(self._config.role)
+            and (
+                name in external
+                or name in staged[selected].manifest.list_separate_components(self._config.role)
+            )
         }
-        return Selection(_select_all(release).releases | kept)
+        return Selection(started | kept)
 
     def _get_reboot_marker(self, step_id: str) -> Path:
         """Return the file that exists once the step's reboot command has started in this boot."""

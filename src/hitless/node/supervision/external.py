@@ -2,6 +2,9 @@
 
 The component's `command` brings it to a release and exits. That runs only in a switch, so neither
 the first start of a node agent nor a boot changes the software.
+
+`STATE_DIRECTORY/commands/NAME` has the release whose command ran last, and is empty until that has
+succeeded. A probe cannot show this, since the old daemon runs on after its packages have changed.
 """
 
 import asyncio
@@ -12,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from hitless.linux.files import write_file
 from hitless.node.commands import run_command, run_exclusive_command
 from hitless.node.releases import StagedRelease
 from hitless.node.supervision.process import Phase, ServiceError
@@ -35,6 +39,7 @@ class ExternalSupervisor:
         self._name = name
         # Shared with the manifest's other commands, since a package manager runs one at a time.
         self._record_path = Path(config.runtime_directory, "command.json")
+        self._applied_path = Path(config.state_directory, "commands", name)
         self._incarnation = ""  # Empty unless the latest `readiness_command` has succeeded.
         self._failure = ""
         self._lock = asyncio.Lock()
@@ -74,6 +79,7 @@ class ExternalSupervisor:
     async def remove(self, target: StagedRelease) -> None:
         """The software keeps running."""
         await self._tasks.cancel()
+        self._applied_path.unlink(missing_ok=True)
 
     async def query(self, name: str, argument: bytes) -> bytes:
         if name != DIAGNOSTICS_QUERY:
@@ -82,6 +88,7 @@ class ExternalSupervisor:
 
     async def _run_release(self, release: StagedRelease) -> None:
         component = release.components[self._name]
+        await self._save_applied_release("")
         self._incarnation = ""
         outcome = await run_exclusive_command(
             release.build_command(component.command),
@@ -92,7 +99,15 @@ class ExternalSupervisor:
         if outcome.state != "succeeded":
             raise ServiceError(f"{self._name} of release {release.name}: {outcome.detail}")
         await wait_until_ready(release, component, asyncio.Event())
+        await self._save_applied_release(release.name)
         self._incarnation, self._failure = secrets.token_hex(16), ""
+
+    async def _save_applied_release(self, name: str) -> None:
+        try:
+            self._applied_path.parent.mkdir(exist_ok=True)
+            await asyncio.to_thread(write_file, self._applied_path, name.encode())
+        except OSError as error:
+            raise ServiceError(f"cannot record the command of {self._name}: {error}") from None
 
     async def _keep_probing(self) -> None:
         while True:
@@ -101,6 +116,14 @@ class ExternalSupervisor:
             await asyncio.sleep(_PROBE_INTERVAL_S if self._incarnation else _PROBE_RETRY_INTERVAL_S)
 
     async def _probe(self) -> None:
+        with contextlib.suppress(FileNotFoundError):  # No command has run.
+            if self._applied_path.read_text() != self.release.name:
+                self._incarnation = ""
+                self._failure = (
+                    f"a switch did not finish, so the command of release {self.release.name} has"
+                    " to run again"
+                )
+                return
         component = self.release.components[self._name]
         outcome = await run_command(
             self.release.build_command(component.readiness_command),

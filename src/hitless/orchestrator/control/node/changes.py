@@ -226,8 +226,13 @@ def _verify_boot(node: NodeContext, bundle: Bundle) -> None:
 
 
 def _reselect_release(node: NodeContext, bundle: Bundle) -> None:
-    """A node that has lost its state directory in the reboot starts its initial release."""
+    """A node that has lost its state directory in the reboot starts its initial release.
+
+    And no boot runs the command of a component with `switch = "command"`.
+    """
     status = node.require(effects.GetStatus(f"booted {bundle.manifest.release}"))
-    if not has_selected(status, bundle.manifest, ()):
+    components = bundle.manifest.get_components(node.maintenance.start.role)
+    is_added = any(c.switch == "command" and c.name not in status.selected for c in components)
+    if is_added or not has_selected(status, bundle.manifest, ()):
         stage_bundle(node, bundle, "booted")
         apply_action(node, "switch", bundle, is_lost=True)
