@@ -78,11 +78,15 @@
   become: true
   vars:
     is_server: "{{ role == 'orchestrator' }}"
-    has_journal: "{{ inventory_hostname == groups.servers[0] }}"
+    has_journal: false  # Until a server's configuration names this machine.
     directory: "/etc/hitless{{ '/server' if is_server else '' }}"
     owner: "{{ 'hitless' if is_server else 'root' }}"
     unit: "hitless-{{ 'server' if is_server else 'node' }}.service"
   tasks:
+    - name: Derive a server's configuration
+      ansible.builtin.import_tasks: server-configuration.yml
+      when: is_server
+
     - name: Install the missing packages
       ansible.builtin.shell: |
         set -e
@@ -132,7 +136,11 @@
 
     - name: Write the configuration
       ansible.builtin.template: { src: "{{ item }}.j2", dest: "{{ directory }}/{{ item }}", owner: "{{ owner }}", mode: "600" }
-      loop: "{{ ['server.toml', 'inventory.toml', 'journal.password'] if is_server else ['node.toml'] }}"
+      loop: "{{ ['inventory.toml', 'journal.password'] if is_server else ['node.toml'] }}"
+
+    - name: Write a new server's server.toml
+      ansible.builtin.copy: { content: "{{ server_configuration }}\n", dest: "{{ directory }}/server.toml", owner: hitless, mode: "600", force: false }
+      when: is_server
 
     - name: Create the journal's database
       ansible.builtin.shell: "{{ lookup('file', 'create-journal.sh') }}"
