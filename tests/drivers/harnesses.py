@@ -117,7 +117,7 @@ class BuiltinHarness:
         await self._report_statuses(move, HOSTS, "finished")
 
     async def enable_copy_ahead(self):
-        """The test has started this harness with release 5."""
+        """The test has started this harness with release 6."""
 
     async def finish_first_round(self, move):
         await self._report_statuses(move, [move.destination, move.source], "listening")

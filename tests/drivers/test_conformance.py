@@ -32,7 +32,7 @@ def test_builtin_driver(name, database_config, tmp_path, monkeypatch):
         cloud = ControlPlane(database_config, tmp_path)
         harness = BuiltinHarness(cloud, database_config)
         try:
-            await harness.start(5 if name.startswith("copy_ahead.") else 1)
+            await harness.start(6 if name.startswith("copy_ahead.") else 1)
             await conformance.run_check(name, harness)
         finally:
             await cloud.close()
