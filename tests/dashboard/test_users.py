@@ -100,6 +100,11 @@ async def test_tokens_rotate_expire_and_are_revoked_without_a_restart(start_serv
         write_users(servers, [*USERS, create_user("old", FUTURE), create_user("new", None)])
         assert await list_status_codes("old") == await list_status_codes("new") == [200, 200]
 
+        write_users(servers, [*USERS, create_user("old", None), create_user("new", None)])
+        _, output = await run_cli(servers, "operator", "user", "list")
+        digests = [create_user(token, None).token_sha256[:8] for token in ("old", "new")]
+        assert re.findall(r"carol +oncall +(\w+) +never", output) == digests
+
         headers = {"Authorization": "Bearer old"}
         async with client.stream("GET", f"{leader_url}/v1/events", headers=headers) as stream:
             assert stream.status_code == 200

@@ -103,3 +103,12 @@ def test_file_saved_on_windows_reads_the_same(inventory_path):
     expected = load_inventory(inventory_path)
     inventory_path.write_text(inventory_path.read_text(), encoding="utf-8-sig", newline="\r\n")
     assert load_inventory(inventory_path) == expected
+
+
+def test_user_has_two_tokens_during_a_rotation(inventory_path):
+    entry = f'[[users]]\nname = "alice"\nrole = "operator"\ntoken_sha256 = "{"a" * 64}"\n'
+    edit_inventory(inventory_path, "[hyper", f"{entry}[hyper")
+    assert [user.name for user in load_inventory(inventory_path).users] == ["alice", "alice"]
+    edit_inventory(inventory_path, "[hyper", f"{entry}[hyper")
+    with pytest.raises(ConfigurationError, match=r"token_sha256 .* occurs 2 times"):
+        load_inventory(inventory_path)

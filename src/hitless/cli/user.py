@@ -8,7 +8,7 @@ from hitless.cli.client import OperatorClient
 from hitless.cli.formatting import format_table, format_time
 from hitless.cli.options import json_option
 from hitless.cli.session import pass_client, print_json, print_lines
-from hitless.server.config import Role
+from hitless.server.api.messages import UserStatus
 
 
 @click.group()
@@ -25,15 +25,21 @@ async def list_users(client: OperatorClient, as_json: bool) -> None:
     if as_json:
         print_json(replies)
     else:
-        servers: dict[tuple[str, Role, float | None], list[str]] = {}
+        servers: dict[UserStatus, list[str]] = {}
         for reply in replies:
-            for key in dict.fromkeys((u.name, u.role, u.expires_at) for u in reply.users):
+            for key in dict.fromkeys(reply.users):
                 servers.setdefault(key, []).append(reply.server)
         rows = [
-            (name, role, _format_expiry(expires_at), ", ".join(names))
-            for (name, role, expires_at), names in servers.items()
+            (
+                item.name,
+                item.role,
+                item.digest_prefix,
+                _format_expiry(item.expires_at),
+                ", ".join(names),
+            )
+            for item, names in servers.items()
         ]
-        print_lines(format_table(("NAME", "ROLE", "EXPIRES", "SERVERS"), rows))
+        print_lines(format_table(("NAME", "ROLE", "SHA-256", "EXPIRES", "SERVERS"), rows))
     errors += (f"{r.server} keeps its previous users: {r.error}" for r in replies if r.error)
     if errors:
         print_lines(errors, err=True)

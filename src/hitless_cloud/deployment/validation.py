@@ -53,7 +53,12 @@ def _check_counts(inventory: Inventory, nodes: list[Node]) -> Iterator[str]:
 def _check_names(inventory: Inventory, nodes: list[Node]) -> Iterator[str]:
     names = [*(node.name for node in nodes), *inventory.list_server_names().values()]
     yield from _find_duplicates("node or server name", names)
-    yield from _find_duplicates("user name", (user.name for user in inventory.users))
+    # During a rotation two entries share a name, but each has a token of its own.
+    yield from _find_duplicates(
+        "user name", (u.name for u in inventory.users if not u.token_sha256)
+    )
+    digests = (user.token_sha256.lower() for user in inventory.users if user.token_sha256)
+    yield from _find_duplicates("token_sha256", digests)
     programs = (Path(path).name for path in inventory.host_programs)
     yield from _find_duplicates("file name in host_programs", programs)
     uplinks: dict[str, Node] = {}

@@ -150,6 +150,7 @@ class UserStatus(msgspec.Struct, frozen=True):
     name: str
     role: Role
     expires_at: float | None  # A Unix time.
+    digest_prefix: str  # Of `token_sha256`. It tells one user's tokens apart.
 
 
 class UsersReply(msgspec.Struct, frozen=True):

@@ -12,7 +12,10 @@ from hitless.server.leadership.leader import Leadership
 def create_endpoints(leadership: Leadership) -> list[Endpoint]:
     def build_response() -> Response:
         store = leadership.users
-        users = [UserStatus(u.name, u.role, u.get_expiry_time()) for u in store.load_users()]
+        users = [
+            UserStatus(u.name, u.role, u.get_expiry_time(), u.token_sha256[:8].lower())
+            for u in store.load_users()
+        ]
         reply = UsersReply(leadership.config.name, users, store.error)
         return Response(encode_json(reply), media_type="application/json")
 
