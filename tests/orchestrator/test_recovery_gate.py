@@ -137,3 +137,14 @@ def test_each_node_method_is_guarded_or_changes_no_service():
     guarded = GuardedNodes(NodeApi, None)
     names = {name for name in vars(NodeApi) if not name.startswith("_")}
     assert {n for n in names if getattr(guarded, n) is getattr(NodeApi, n)} == reads | preparations
+
+
+@on_virtual_loop
+async def test_cordon_of_an_outdated_journal_starts_no_reboot_after_the_contract():
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 0]]}) as cloud:
+        entry_count = await reach_hold(cloud)
+        await end_upgrade(cloud, "finalized")
+        await cloud.orchestrator.environment.driver.cordon("host-0", "upgrade")
+        await restore_journal(cloud, entry_count)
+        await cloud.wait_for_state("finalized", 120)
+        cloud.assert_settled("2")

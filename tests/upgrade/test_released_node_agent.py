@@ -5,6 +5,7 @@ import pytest
 from hitless.protocol.node_api import UnknownMethodError
 from tests.drivers.conftest import first_manifest_keys, fleet  # noqa: F401
 from tests.drivers.test_static_recovery import count_step_runs, read_header, server  # noqa: F401
+from tests.node.test_headers import create_header
 from tests.support.database_timeouts import long_database_timeouts  # noqa: F401
 from tests.support.waiting import wait_until
 from tests.upgrade.released import extract_commit
@@ -19,6 +20,8 @@ async def restart_released_agent(server, agent, directory, monkeypatch):  # noqa
         await agent.start()
     with pytest.raises(UnknownMethodError):
         await agent.create_client(server.epoch).load_header(agent.name)
+    with pytest.raises(UnknownMethodError):  # It must not count as a witness.
+        await agent.create_client(server.epoch).save_header(agent.name, create_header(1, 1))
 
 
 async def test_released_agent_reads_the_state_beside_a_header_and_is_rolled_back(

@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import contextlib
 import ssl
 import weakref
 from collections.abc import Awaitable, Callable
@@ -135,8 +134,7 @@ class NodeClient:
         return await self._call(node, "query", request)
 
     async def save_header(self, node: str, header: Header) -> None:
-        with contextlib.suppress(UnknownMethodError):
-            await self._call_with_epoch(node, "save_header", content=msgspec.msgpack.encode(header))
+        await self._call_with_epoch(node, "save_header", content=msgspec.msgpack.encode(header))
 
     async def load_header(self, node: str) -> Header | None:
         return _HEADER_DECODER.decode(await self._call_with_epoch(node, "load_header"))

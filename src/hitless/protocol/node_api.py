@@ -118,7 +118,7 @@ class NodeApi(Protocol):
         """Store `header` durably, unless this epoch has stored one of a later position."""
 
     async def load_header(self, node: str) -> Header | None:
-        """Raises UnknownMethodError for hitless 0.2.1, where `save_header` has no effect."""
+        """Like `save_header`, it raises UnknownMethodError for hitless 0.2.1."""
 
     async def query(self, node: str, component: str, name: str, argument: bytes = b"") -> bytes:
         """Ask the serving process of `component` a read-only question."""

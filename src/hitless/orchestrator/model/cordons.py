@@ -7,6 +7,7 @@ JOB_OWNER = "job"
 OPERATOR_OWNER = "operator"  # `hitless host cordon` and `hitless host drain`.
 FAILURE_OWNER = "failed"  # Until a maintenance of the host completes, or `hitless host uncordon`.
 MAINTENANCE_OWNERS = (UPGRADE_OWNER, JOB_OWNER)
+CORDON_COMMANDS = ("host cordon", "host drain")  # That add OPERATOR_OWNER.
 
 
 def replace_maintenance_owners(owners: Iterable[str]) -> set[str]:

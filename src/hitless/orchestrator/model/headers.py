@@ -2,6 +2,7 @@
 
 import msgspec
 
+from hitless.orchestrator.model.cordons import CORDON_COMMANDS, OPERATOR_OWNER
 from hitless.orchestrator.model.records import RebootPending
 from hitless.orchestrator.model.state import JournalState, Maintenance, Operation
 from hitless.protocol.headers import (
@@ -51,19 +52,30 @@ def _build_operation_header(state: JournalState, operation: Operation) -> Operat
         for step in plan.steps
         if step.name in operation.started_steps
     )
+    policy = operation.policy
+    if not policy.is_scheduled:
+        window_end = operation.window_end if operation.has_explicit_window else None
+        policy = msgspec.structs.replace(policy, window_end=window_end)
     return OperationHeader(
         operation.older_release,
         operation.newer_release,
         plan.replaced_releases,
         operation.is_rollback,
         is_finished=operation.result is not None,
-        policy=msgspec.json.decode(msgspec.json.encode(operation.policy)),
+        policy=msgspec.json.decode(msgspec.json.encode(policy)),
         excused_signals=plan.excused_signals,
         finished_steps=frozenset(operation.finished_steps),
         is_irreversible=operation.is_irreversible or has_passed_boundary,
         pause_cause=next(causes, ""),
         latest_installs=state.recovery.list_latest_installs(),
     )
+
+
+def list_journaled_cordons(state: JournalState, node: str) -> frozenset[str]:
+    """Return the owner that the operator's commands have left, for a driver that saves none."""
+    sequences = state.command_sequences
+    added = max(sequences.get((command, node), 0) for command in CORDON_COMMANDS)
+    return frozenset([OPERATOR_OWNER] if added > sequences.get(("host uncordon", node), 0) else ())
 
 
 def build_node_header(state: JournalState, node: str, cordons: frozenset[str]) -> NodeHeader:

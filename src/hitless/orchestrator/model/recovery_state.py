@@ -15,6 +15,7 @@ class RecoveryState:
     epoch: int = 0  # Of the latest entry.
     last_sequences: dict[int, int] = dataclasses.field(default_factory=dict)  # By epoch.
     is_outdated: bool = False  # From JournalOutdated to the next JournalRestored.
+    restore_sequence: int = 0  # Of the latest JournalRestored.
     recovered: records.FleetRecovered | None = None  # The latest.
     replaced: records.ReplacedJournalNoted | None = None  # From a restore to its recovery.
     # Those that it could not read, and that have completed no maintenance since.
@@ -57,6 +58,7 @@ class RecoveryState:
                 self.is_outdated = True
             case records.JournalRestored():
                 self.is_outdated, self.replaced = False, None
+                self.restore_sequence = entry.sequence
                 self.previous_installs.clear()
             case records.ReplacedJournalNoted() as replaced:
                 self.replaced = replaced

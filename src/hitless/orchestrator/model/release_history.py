@@ -22,9 +22,10 @@ def start_upgrade(state: JournalState, plan: Plan) -> None:
 def finish_operation(state: JournalState, operation: Operation) -> None:
     plan = operation.plan
     removed_nodes, state.recently_removed_nodes = state.recently_removed_nodes, set()
+    state.has_stale_driver_state = False
     if is_hitless_release(plan.target_release):
         return
-    state.cloud_release, state.has_stale_driver_state = plan.target_release, False
+    state.cloud_release = plan.target_release
     if not operation.is_rollback:
         state.pending_contract_steps = operation.list_unfinished_contract_steps()
     else:

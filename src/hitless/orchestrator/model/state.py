@@ -332,6 +332,10 @@ class JournalState:
         """Whether the journal has been compared with the headers since its creation or restore."""
         return bool(self.recovery.fleet_id) and not self.is_restored
 
+    def has_command_since_restore(self, node: str, *commands: str) -> bool:
+        sequences = (self.command_sequences.get((command, node), 0) for command in commands)
+        return max(sequences) > self.recovery.restore_sequence
+
     def is_format_limited(self) -> bool:
         """Whether the records of format version 4 are excluded."""
         return self.max_format_version is not None and self.max_format_version < 4

@@ -13,6 +13,7 @@ from hitless.orchestrator.control.node.gate import (
 from hitless.orchestrator.driver import BlockedError, Blocker, Member
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.blockers import get_subject_node
+from hitless.orchestrator.model.hooks import HookKind
 from hitless.orchestrator.model.state import Maintenance
 from hitless.orchestrator.planning.survey import is_on_release
 from hitless.orchestrator.runtime.calls import call_with_retry
@@ -197,6 +198,17 @@ async def _check_registered(environment: Environment, node: str) -> list[Blocker
     return [Blocker("step_failed", node, "none of its processes has registered")]
 
 
+async def run_hooks_of_running_releases(
+    environment: Environment, kind: HookKind, node: str
+) -> list[Blocker]:
+    """A restored journal does not know the release that a lost maintenance had as its target."""
+    if environment.hooks is None:
+        return []
+    status = await call_with_retry(lambda: environment.nodes.get_status(node), node)
+    releases = sorted(set(status.selected.values()))
+    return [item for name in releases for item in await environment.run_hooks(kind, node, name)]
+
+
 async def check_unknown_host(environment: Environment, node: str) -> tuple[Blocker, ...]:
     """The gate of a host whose baseline and actions a restore of the journal has lost."""
     driver = environment.driver
@@ -204,7 +216,11 @@ async def check_unknown_host(environment: Environment, node: str) -> tuple[Block
     async def check_node() -> list[Blocker]:
         return await driver.check_node(node, await driver.record_baseline(node))
 
-    checks = [lambda: check_members(environment, node), check_node]
+    checks = [
+        lambda: check_members(environment, node),
+        check_node,
+        lambda: run_hooks_of_running_releases(environment, "check_host", node),
+    ]
     try:
         return tuple(await run_gate(environment, node, checks))
     except BlockedError as error:

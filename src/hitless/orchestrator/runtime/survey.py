@@ -43,8 +43,10 @@ async def list_fleet(environment: Environment, role: str | None = None) -> Surve
         if role in (None, node.role)
     }
     members = collections.defaultdict(list)
+    unread_nodes = environment.recorder.state.recovery.unread_nodes
     for member in await call_with_retry(driver.list_members):
-        members[member.node].append(member)
+        if member.reachable or member.node not in unread_nodes:  # Its release may be a backup's.
+            members[member.node].append(member)
     return Survey(nodes, dict(members), {}, {})
 
 

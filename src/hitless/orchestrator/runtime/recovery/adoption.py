@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.cordons import UPGRADE_OWNER, replace_maintenance_owners
+from hitless.orchestrator.model.cordons import UPGRADE_OWNER
 from hitless.orchestrator.model.formats import get_readable_version
 from hitless.orchestrator.model.headers import build_fleet_header, describe_reboot
 from hitless.orchestrator.model.plan import Plan
@@ -26,7 +26,10 @@ from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.orchestrator.runtime.recovery import platforms
 from hitless.orchestrator.runtime.recovery.comparison import Finding
-from hitless.orchestrator.runtime.recovery.lost_cordons import remove_lost_cordons
+from hitless.orchestrator.runtime.recovery.lost_cordons import (
+    remove_lost_cordons,
+    restore_late_cordons,
+)
 from hitless.orchestrator.runtime.recovery.operations import describe_operation
 from hitless.orchestrator.runtime.survey import list_hosts, survey_nodes
 from hitless.placement.model import Host
@@ -52,9 +55,7 @@ async def recover_late_node(recorder: Recorder, driver: Driver, node: str, heade
     state = recorder.state
     if not state.recovery.lacks_position(header.position):
         return
-    if (cordons := driver.get_saved_cordons(node)) is not None:
-        owners = cordons | replace_maintenance_owners(header.node.cordons - cordons)
-        await driver.restore_cordons({node: owners})
+    await restore_late_cordons(recorder, driver, node, header)
     if node not in state.maintenances:
         _, reboot = platforms.find_reboots(build_fleet_header(state), node, header.node)
         operation = state.get_unfinished_operation()
@@ -93,7 +94,7 @@ class Adoption:
         }
 
     async def adopt_idle_fleet(self, contracted: str) -> None:
-        await remove_lost_cordons(self._environment)
+        await remove_lost_cordons(self._environment, self._finding.unread_nodes)
         await self._environment.driver.stop_evidence()
         fleet = self._finding.fleet
         self._submit_fleet(fleet)
@@ -101,7 +102,8 @@ class Adoption:
             _submit_reboot(self._recorder, node, reboot)
         if self._state.discarded_operation:  # Its end has cleared these.
             for node in sorted(self._state.deferred_hosts):
-                self._submit(records.HostDeferred(node, False))
+                if not self._state.has_command_since_restore(node, "host defer"):
+                    self._submit(records.HostDeferred(node, False))
         digest = fleet.releases[contracted].digest if contracted in fleet.releases else ""
         self._submit(records.RecoveryEnded(contracted, digest))
 
@@ -119,7 +121,7 @@ class Adoption:
         reboot_commands = transition.new.manifest.reboot
         if reboot_commands and elapsed_s < reboot_commands.timeout_s and not is_urgent:
             self._require_answers(operation, survey, hosts, rebooting)
-        await remove_lost_cordons(self._environment, excluded=rebooting)
+        await remove_lost_cordons(self._environment, self._finding.unread_nodes, rebooting)
         await self._bundles.save_transition(transition)
 
         is_self = is_hitless_release(operation.new_release)
@@ -128,12 +130,10 @@ class Adoption:
             if is_self
             else version.contracted == operation.new_release
         )
-        policy = replace(
-            msgspec.convert(operation.policy, Policy),
-            finalize=is_committed,
-            canary_hosts=(),
-            window_end=None,
-        )
+        policy = msgspec.convert(operation.policy, Policy)
+        policy = replace(policy, finalize=is_committed, canary_hosts=())
+        if is_committed or operation.is_finished:
+            policy = replace(policy, window_end=None)
         if is_committed or operation.is_rollback:
             policy = replace(policy, soak_s=0)
         nodes = [] if is_committed else find_remaining_nodes(transition, survey, {}, hosts, {})
@@ -143,9 +143,12 @@ class Adoption:
         reboots = self._start_upgrade(operation, transition, plan, survey, is_committed)
 
         detail = describe_operation(operation)
-        if not self._finding.headers and self._state.has_stale_driver_state and not is_self:
+        # A server of 0.3.0 may have run any step without updating the replicas of 0.2.1.
+        has_headers = any(not item.is_converted for item in self._finding.headers.values())
+        if not has_headers and self._state.has_stale_driver_state and not is_self:
             detail += _UNKNOWN_STEPS_DETAIL
-            operation = replace(operation, is_irreversible=operation.is_irreversible or not nodes)
+            if not any(node.name in survey.statuses for node in nodes):
+                operation = replace(operation, is_irreversible=True)
         if operation.is_irreversible and not is_committed:
             self._submit(records.RollbackEnded(operation.new_release))
         is_decided = is_committed or is_urgent or "verify" in operation.finished_steps
@@ -280,9 +283,11 @@ class Adoption:
     ) -> dict[str, MaintenanceHeader | None]:
         """Return the nodes that were in maintenance for a reboot, each with its progress."""
         nodes: dict[str, MaintenanceHeader | None] = {}
+        if operation.is_finished or "commit_contract" in operation.finished_steps:
+            return nodes  # Such a cordon is from an outdated journal or a restored cloud.
         for name in filter(transition.new.manifest.requires_reboot, sorted(survey.nodes)):
             header, progress = self._finding.headers.get(name), None
-            if header and (own := header.fleet.operation) and not operation.is_finished:
+            if header and (own := header.fleet.operation):
                 target = (operation.new_release, operation.is_rollback)
                 if (own.new_release, own.is_rollback) == target:
                     progress = header.node.maintenance

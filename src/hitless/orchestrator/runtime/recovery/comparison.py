@@ -5,6 +5,7 @@ import dataclasses
 from collections.abc import Collection, Mapping
 
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model.cordons import CORDON_COMMANDS
 from hitless.orchestrator.model.headers import build_fleet_header
 from hitless.orchestrator.model.state import JournalState
 from hitless.protocol.headers import (
@@ -66,11 +67,10 @@ def compare_headers(
     failures: Mapping[str, tuple[Blocker, ...]],
 ) -> Finding:
     """Raises BlockedError, for nodes that have to answer first or for a disagreement."""
-    ignores_replicas = _has_current_driver_state(state)
     headers = {
         node: header
         for node, header in replies.items()
-        if header and not (header.is_converted and ignores_replicas)
+        if header and not (header.is_converted and _is_replica_superseded(state, node, header))
     }
     node_count, waited_for = len(replies) + len(failures), failures.keys() - state.deferred_hosts
     limit = count_witnesses(node_count)
@@ -98,12 +98,15 @@ def compare_headers(
     return Finding(fleet, headers, lost_position, tuple(sorted(failures)), has_quorum)
 
 
-def _has_current_driver_state(state: JournalState) -> bool:
-    """An upgrade of hitless changes no driver's state, and leaves outdated replicas behind."""
+def _is_replica_superseded(state: JournalState, node: str, header: Header) -> bool:
+    """No server has updated a replica since the fleet's registration, or an upgrade of hitless."""
     backup = state.discarded_operation
-    if backup and is_hitless_release(backup.newer_release):
+    if state.recovery.fleet_id or (backup and is_hitless_release(backup.newer_release)):
         return True
-    return bool(state.cloud_release or state.operation) and not state.has_stale_driver_state
+    has_command = any((command, node) in state.command_sequences for command in CORDON_COMMANDS)
+    is_known_cordon = has_command and not header.fleet.cloud_release
+    has_history = bool(state.cloud_release or state.operation or is_known_cordon)
+    return has_history and not state.has_stale_driver_state
 
 
 def _choose_fleet_id(

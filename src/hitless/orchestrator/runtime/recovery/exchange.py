@@ -12,7 +12,11 @@ from typing import NoReturn, TypeVar
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Driver
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.headers import build_fleet_header, build_node_header
+from hitless.orchestrator.model.headers import (
+    build_fleet_header,
+    build_node_header,
+    list_journaled_cordons,
+)
 from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.orchestrator.runtime.recovery.adoption import recover_late_node
@@ -23,7 +27,8 @@ from hitless.rpc.tasks import TaskSet, run_concurrently, wait_for_event
 
 T = TypeVar("T")
 RETRY_INTERVAL_S = 5.0
-_LISTING_INTERVAL_S = 60.0  # For nodes that join.
+_LISTING_INTERVAL_S = 60.0  # For nodes that join, or that lose their header.
+_REREAD_COUNT = 64  # At each such listing: of the nodes with a cordon or reboot, and of the others.
 _SLOW_WITNESS_TIMEOUT_S = 1.0
 _log = logging.getLogger(__name__)
 
@@ -47,8 +52,9 @@ class HeaderExchange:
         self._driver = driver
         self._nodes = nodes
         self._names: list[str] = []  # In the order in which they serve as witnesses.
-        # By node that this term has compared. None if it has none of this fleet, or a save failed.
+        # By node, in the order of their reads. None if it has none of this fleet, or a save failed.
         self._stored: dict[str, tuple[FleetHeader, NodeHeader] | None] = {}
+        self._suspect_nodes: set[str] = set()  # Their disks may have changed since that read.
         self._locks = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._added_owners = collections.defaultdict[str, list[str | None]](list)  # In flight.
         self._early_cordons: set[tuple[str, str]] = set()
@@ -58,7 +64,7 @@ class HeaderExchange:
         self._has_due_nodes, self._has_entries = asyncio.Event(), asyncio.Event()
         self._built: tuple[int, FleetHeader] | None = None  # With the journal's sequence.
         self._published: FleetHeader | None = None
-        self._are_witnesses_compared = False
+        self._are_witnesses_compared = self._is_quorum_compared = False
         self._comparison_lock, self._publication_lock = asyncio.Lock(), asyncio.Lock()
         self._witness_calls = TaskSet(on_failure=self._fail_term)
         self._failure: BaseException | None = None
@@ -72,7 +78,9 @@ class HeaderExchange:
         """Keep the headers current until cancelled. Raises StaleEpochError."""
         unsubscribe = self._recorder.subscribe(self._handle_event)
         try:
-            await run_concurrently(self._update_nodes(), self._publish_changes())
+            await run_concurrently(
+                self._update_nodes(), self._retry_failed_nodes(), self._publish_changes()
+            )
         finally:
             unsubscribe()
             await self._witness_calls.cancel()
@@ -85,15 +93,36 @@ class HeaderExchange:
         await self._compare_witnesses()
         async with self._publication_lock:
             if (fleet := self._get_fleet_header()) != self._published:
-                await self._call_witnesses(functools.partial(self.save_header, is_whole=True), 0)
+                await self._call_witnesses(functools.partial(self._store_header, is_whole=True), 0)
                 self._published = fleet
+
+    async def compare_quorum(self) -> None:
+        """Return once this term has read a witness of every earlier effect. Raises BlockedError."""
+        if self._is_quorum_compared:
+            return
+        if not self._names:
+            await self._list_nodes()
+        limit = max(count_witnesses(len(self._names)), 1)
+        unread = sorted(set(self._names) - self._stored.keys() - self._state.deferred_hosts)
+        if len(unread) >= limit:
+            compare = functools.partial(self._call_node, self._compare_header)
+            results, _ = await map_concurrently(compare, unread)
+            if sum(map(bool, results.values())) >= limit:
+                self._names = []  # Those nodes may have been removed.
+                raise BlockedError(*flatten_blockers(results))
+        self._is_quorum_compared = True
 
     async def save_header(self, node: str, *, is_whole: bool = False) -> None:
         """Save it if the node's part has changed; with `is_whole`, also if the fleet's part has."""
+        with contextlib.suppress(UnknownMethodError):  # Each listing tries that node again.
+            await self._store_header(node, is_whole=is_whole)
+
+    async def _store_header(self, node: str, *, is_whole: bool) -> None:
         await self._compare_witnesses()
         await self._compare_header(node)
         async with self._locks[node]:
-            cordons = self._driver.get_saved_cordons(node) or frozenset()
+            if (cordons := self._driver.get_saved_cordons(node)) is None:
+                cordons = list_journaled_cordons(self._state, node)
             cordons = cordons.union(filter(None, self._added_owners.get(node, ())))
             fleet, own = self._get_fleet_header(), build_node_header(self._state, node, cordons)
             stored = self._stored[node]
@@ -156,10 +185,10 @@ class HeaderExchange:
         return self._built[1]
 
     async def _compare_header(self, node: str) -> None:
-        """Read the header once in this term. Raises StaleEpochError if the journal is outdated."""
+        """Read the header unless it is known. Raises StaleEpochError if the journal is outdated."""
         async with self._locks[node]:
             recovery = self._state.recovery
-            if node not in self._stored:
+            if node not in self._stored or node in self._suspect_nodes:
                 header = None
                 with contextlib.suppress(UnknownMethodError):
                     header = await self._nodes.load_header(node)
@@ -167,8 +196,10 @@ class HeaderExchange:
                     header = None
                 if header and is_unrecovered(self._state, node, header):
                     await self._recorder.record(records.JournalOutdated(node))
-                elif header and node in recovery.unread_nodes:
+                elif header and node in recovery.unread_nodes and node not in self._stored:
                     await recover_late_node(self._recorder, self._driver, node, header)
+                self._suspect_nodes.discard(node)
+                self._stored.pop(node, None)
                 self._stored[node] = (header.fleet, header.node) if header else None
         self._require_current_journal()
 
@@ -192,9 +223,9 @@ class HeaderExchange:
         if not self._names:
             await self._list_nodes()
         names, deferred = self._names, self._state.deferred_hosts
-        needed_count = count_witnesses(len(names) - len(deferred))
-        responsive = (n for n in names if n not in self._failed_nodes)
-        candidates = (n for n in itertools.chain(responsive, names) if n not in deferred)
+        needed_count = count_witnesses(len(names))  # A recovery does not know the deferrals.
+        responsive = (n for n in names if n not in self._failed_nodes and n not in deferred)
+        candidates = itertools.chain(responsive, (n for n in names if n not in deferred), names)
         blockers: dict[str, tuple[Blocker, ...]] = {}  # By node that was called.
 
         async def call_one_node() -> bool:
@@ -228,6 +259,7 @@ class HeaderExchange:
             await _call_isolated(lambda: function(node), node)
         except BlockedError as error:
             self._failed_nodes.add(node)
+            self._suspect_nodes.add(node)
             return error.blockers
         self._failed_nodes.discard(node)
         return ()
@@ -250,7 +282,11 @@ class HeaderExchange:
         match event.record:
             case records.OperationStarted() | records.OperationFinished():
                 self._is_listing_due = True
-            case records.MaintenanceEnded(node) | records.RebootPending(node):
+            case (
+                records.MaintenanceEnded(node)
+                | records.RebootPending(node)
+                | records.ManualCommand("host cordon" | "host uncordon" | "host drain", node)
+            ):
                 self._due_nodes.add(node)
             case _:
                 return
@@ -269,12 +305,30 @@ class HeaderExchange:
             with contextlib.suppress(BlockedError):
                 if self._is_listing_due or loop.time() - listed_at > _LISTING_INTERVAL_S:
                     await self._list_nodes()
+                    if not self._is_listing_due:
+                        self._select_suspect_nodes()
                     self._is_listing_due, listed_at = False, loop.time()
-                    self._due_nodes.update(self._names)
+                    self._due_nodes.update(set(self._names) - self._failed_nodes)
                 await self._compare_witnesses()
-                nodes, self._due_nodes = self._due_nodes | self._failed_nodes, set()
-                await map_concurrently(self._update_node, sorted(nodes))
+                nodes, self._due_nodes = self._due_nodes, set()
+                for node in sorted(nodes & self._failed_nodes):  # It must not delay the others.
+                    self._witness_calls.spawn(self._update_node(node))
+                await map_concurrently(self._update_node, sorted(nodes - self._failed_nodes))
             await wait_for_event(self._has_due_nodes, RETRY_INTERVAL_S)
+
+    def _select_suspect_nodes(self) -> None:
+        """Take those that were read longest ago, so the cost is independent of the fleet's size."""
+        groups, names = collections.defaultdict[bool, list[str]](list), set(self._names)
+        for node, stored in self._stored.items():
+            if stored and node in names and node not in self._failed_nodes:
+                groups[bool(stored[1].cordons or stored[1].pending_reboot)].append(node)
+        for nodes in groups.values():
+            self._suspect_nodes.update(nodes[:_REREAD_COUNT])
+
+    async def _retry_failed_nodes(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            await map_concurrently(self._update_node, sorted(self._failed_nodes))
 
     async def _publish_changes(self) -> NoReturn:
         """No effect follows a pause or an operation's end, so no guard would publish those."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hitless.orchestrator.driver import BlockedError, Blocker, CloudVersion, Driver
 from hitless.orchestrator.model import records
+from hitless.orchestrator.model.cordons import CORDON_COMMANDS
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import FLEET_ID_FORMAT_VERSION
 from hitless.orchestrator.model.status import Status, describe_blockers
@@ -21,6 +22,7 @@ from hitless.orchestrator.runtime.recovery import adoption, comparison, operatio
 from hitless.orchestrator.runtime.recovery.comparison import DisagreementError, Finding
 from hitless.orchestrator.runtime.recovery.exchange import RETRY_INTERVAL_S, HeaderExchange
 from hitless.orchestrator.runtime.recovery.guards import GuardedDriver, GuardedNodes
+from hitless.orchestrator.runtime.recovery.lost_cordons import restore_operator_cordon
 from hitless.protocol.headers import Header, SchemaRun
 from hitless.protocol.node_api import NodeApi, StaleEpochError, UnknownMethodError
 from hitless.rpc.tasks import wait_for_event
@@ -49,7 +51,7 @@ class Recovery:
         self._started_s = 0.0
         self._blocker: Blocker | None = None  # Why the latest attempt has failed.
         self._restored_nodes: set[str] = set()  # Whose cordons an attempt has restored.
-        self._has_old_agent = False  # In the latest attempt.
+        self._has_old_agent = self._has_seen_headers = False  # In the latest attempt.
         self._lock = asyncio.Lock()
         self._has_tried = asyncio.Event()
 
@@ -89,7 +91,7 @@ class Recovery:
             limit = self._state.max_format_version or FLEET_ID_FORMAT_VERSION
             if self._exchange.is_writable or limit < FLEET_ID_FORMAT_VERSION:
                 return
-            subject = "is restored"
+            subject = "is restored" if self._state.is_restored else "has no fleet yet"
             try:
                 finding = await self._read_headers()
                 if operation := finding.fleet.operation:
@@ -114,7 +116,8 @@ class Recovery:
                     _log.exception("the comparison of the journal with the headers failed")
                 detail = f"{subject}; it cannot be adopted yet: {error}"
                 blocker = Blocker("journal_restored", "journal", detail)
-                self._blocker = blocker if self._state.is_restored else None
+                is_new_fleet = not (self._state.is_restored or self._has_seen_headers)
+                self._blocker = None if is_new_fleet else blocker
                 if isinstance(error, BlockedError) and not self._state.is_restored:
                     raise
                 raise BlockedError(blocker) from None
@@ -153,13 +156,19 @@ class Recovery:
 
     async def _prepare_effect(self, node: str | None) -> None:
         """No step and no job changes the cloud or a node before the recovery has ended."""
-        if not self._exchange.is_writable:
+        state = self._state
+        if not state.is_recovered:
             # A paused operation only finishes its steps, while servers may be replaced by hand.
-            operation = self._state.get_unfinished_operation()
-            await self.require_recovery_complete(
-                is_optional=not operation or operation.pause is not None
-            )
+            operation = state.get_unfinished_operation()
+            if operation and node is None:  # In the hold, a takeover only repeats the backfills.
+                await self._recorder.wait_until(
+                    lambda: state.is_recovered or not operation.awaits_finalize
+                )
+            is_active = operation is not None and operation.state in ("running", "rolling_back")
+            await self.require_recovery_complete(is_optional=not is_active)
         if self._exchange.is_writable:
+            if node is None:
+                await self._exchange.compare_quorum()
             if self._state.get_unfinished_operation() or node is None:
                 await self._exchange.publish()
             if node:
@@ -195,6 +204,7 @@ class Recovery:
         if not names:
             raise BlockedError(Blocker("precondition_failed", "cloud", "has no node"))
         replies, failures = await map_concurrently(load_or_block, names)
+        self._has_seen_headers = any(item and not item.is_converted for item in replies.values())
         return comparison.compare_headers(self._state, replies, failures)
 
     async def _restore_cordons(self, finding: Finding) -> None:
@@ -207,6 +217,13 @@ class Recovery:
         if owners:
             await self._driver.restore_cordons(owners)
             self._restored_nodes.update(owners)
+        if self._state.is_restored:
+            commands = self._state.command_sequences
+            nodes = (node for command, node in commands if command in CORDON_COMMANDS)
+            cordoned = (node for node, item in finding.headers.items() if item.node.cordons)
+            for node in sorted({*nodes, *cordoned}):
+                own = finding.headers.get(node)
+                await restore_operator_cordon(self._recorder, self._driver, node, own)
 
     async def _adopt_finding(self, finding: Finding) -> None:
         state, driver, submit = self._state, self._driver, self._recorder.submit

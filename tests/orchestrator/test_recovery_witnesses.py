@@ -1,0 +1,151 @@
+"""What the headers preserve, and how many nodes have to store and to return them."""
+
+import asyncio
+import functools
+
+import pytest
+
+from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
+from hitless.orchestrator.model.errors import RefusedError
+from hitless.orchestrator.runtime.core import Orchestrator
+from hitless.orchestrator.runtime.manual import ManualOperations
+from hitless.protocol.node_api import UnknownMethodError
+from hitless_lab.simulator import leaders
+from hitless_lab.simulator.node import SimulatedNode
+from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
+from tests.orchestrator.test_recovery import restore_journal
+from tests.orchestrator.test_recovery_gate import reach_hold
+
+
+@on_virtual_loop
+async def test_deferrals_do_not_reduce_the_witnesses():
+    async with Cloud(
+        host_count=3, fleet={"control_node_count": 1, "network_node_count": 1}
+    ) as cloud:
+        await reach_hold(cloud)
+        for host in cloud.hosts:
+            cloud.stop_component(host, "node_agent")
+            await ManualOperations(cloud.orchestrator).defer_host(host, deferred=True, actor=ACTOR)
+        await cloud.roll_back()
+        await asyncio.sleep(120)
+        assert (cloud.get_status().state, cloud.world.version.cap) == ("paused", "2")
+
+
+@pytest.mark.parametrize(("silent_count", "expected_cap"), [(4, "1"), (5, "2")])
+@on_virtual_loop
+async def test_new_leader_changes_no_cap_while_all_witnesses_may_be_unread(
+    silent_count, expected_cap
+):
+    async with Cloud() as cloud:
+        await reach_hold(cloud)
+        for host in cloud.hosts[:silent_count]:
+            cloud.stop_component(host, "node_agent")
+        cloud.leaders.kill()
+        await cloud.roll_back()
+        await asyncio.sleep(120)
+        assert cloud.world.version.cap == expected_cap
+
+
+@on_virtual_loop
+async def test_agent_that_stores_no_header_is_no_witness_and_gets_one_later(monkeypatch):
+    async def refuse_header(node, header):
+        raise UnknownMethodError("unknown method 'save_header'")
+
+    async with Cloud() as cloud:
+        await reach_hold(cloud)
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedNode, "save_header", refuse_header)
+            await cloud.roll_back()
+            await asyncio.sleep(120)
+            assert cloud.world.version.cap == "2"
+        await cloud.resume()
+        await cloud.wait_for_state("rolled_back")
+        await asyncio.sleep(70)
+        assert all(node.header.fleet.operation.is_rollback for node in cloud.world.nodes.values())
+
+
+@pytest.mark.parametrize("host_count", [8, 200])
+@on_virtual_loop
+async def test_lost_header_is_saved_again(host_count):
+    async with Cloud(host_count=host_count) as cloud:
+        await ManualOperations(cloud.orchestrator).cordon_host("host-7", actor=ACTOR)
+        await asyncio.sleep(10)
+        for node in cloud.world.nodes.values():
+            node.header = None
+        await asyncio.sleep(70)
+        assert cloud.world.nodes["host-7"].header.node.cordons == {"operator"}
+        await asyncio.sleep(240)
+        assert all(node.header for node in cloud.world.nodes.values())
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@on_virtual_loop
+async def test_cordon_that_the_cloud_and_the_journal_have_lost_is_recovered(is_silent):
+    async with Cloud() as cloud:
+        for _ in range(2):
+            entry_count = len(cloud.world.journal)
+            driver = cloud.orchestrator.environment.driver
+            if not cloud.world.ledger.hosts["host-2"].cordons:
+                await ManualOperations(cloud.orchestrator).cordon_host("host-2", actor=ACTOR)
+            await asyncio.sleep(10)
+            await driver.uncordon("host-2", "operator")  # As a restore of the cloud does.
+            if is_silent:
+                cloud.stop_component("host-2", "node_agent")
+            await restore_journal(cloud, entry_count)
+            cloud.continue_components("host-2")
+            await asyncio.sleep(30)
+            assert set(cloud.world.ledger.hosts["host-2"].cordons) == {"operator"}
+
+
+@on_virtual_loop
+async def test_restore_brings_back_no_removed_cordon():
+    async with Cloud() as cloud:
+        await ManualOperations(cloud.orchestrator).cordon_host("host-2", actor=ACTOR)
+        entry_count = len(cloud.world.journal)
+        await ManualOperations(cloud.orchestrator).uncordon_host("host-2", actor=ACTOR)
+        for _ in range(2):
+            await asyncio.sleep(10)
+            await restore_journal(cloud, entry_count)
+            assert not cloud.world.ledger.hosts["host-2"].cordons
+            entry_count = len(cloud.world.journal)
+
+
+@pytest.mark.parametrize("has_entries", [False, True])
+@on_virtual_loop
+async def test_restore_reopens_no_window(has_entries):
+    async with Cloud() as cloud:
+        await cloud.apply(window_s=3600)
+        await cloud.orchestrator.pause(actor=ACTOR)
+        await asyncio.sleep(3700)
+        await restore_journal(cloud, len(cloud.world.journal) if has_entries else 0)
+        with pytest.raises(RefusedError, match="the window ended"):
+            await cloud.resume()
+        await cloud.resume(window_s=3600)
+        await cloud.wait_for_state("ready_to_finalize")
+
+
+class RecordingHooks:
+    def __init__(self, failing_kind):
+        self.failing_kind, self.calls = failing_kind, []
+
+    async def run(self, kind, host, release):
+        self.calls.append((kind, host, release))
+        return [Blocker("step_failed", host, kind)] if kind == self.failing_kind else []
+
+
+@pytest.mark.parametrize("failing_kind", ["", "check_host", "after_host"])
+@on_virtual_loop
+async def test_host_of_a_lost_maintenance_passes_its_hooks(monkeypatch, failing_kind):
+    hooks = RecordingHooks(failing_kind)
+    monkeypatch.setattr(leaders, "Orchestrator", functools.partial(Orchestrator, hooks=hooks))
+    async with Cloud() as cloud:
+        await cloud.orchestrator.environment.driver.cordon("host-2", "upgrade")
+        await restore_journal(cloud, 1)
+        await cloud.wait_until(lambda: cloud.list_records(records.RecoveryEnded), interval_s=1)
+        cordons = set(cloud.world.ledger.hosts["host-2"].cordons)
+        assert cordons == ({"failed"} if failing_kind else set())
+        assert [item.detail for item in cloud.get_status().blockers] == [failing_kind][
+            : len(cordons)
+        ]
+        assert hooks.calls[-1] == (failing_kind or "after_host", "host-2", "1")
