@@ -55,7 +55,9 @@ lint: setup
 # Labs and tests with limits in milliseconds run after the others, each lab on CPUs of its own, and
 # serially while the machine's host withholds CPU time (journal/design/test-schedule.md).
 test:
-	@scripts/setup.sh chromium dropbear-bin fonts-dejavu-core openssh-client prometheus sqlite3 systemd
+	@scripts/setup.sh chromium dropbear-bin fonts-dejavu-core openssh-client prometheus sqlite3 systemd \
+		qemu-system-x86
+	@scripts/setup-qemu.sh
 	@scripts/setup-libvirt-binding.sh
 	@rm -f build/cpu-shortage
 	@$(BIN)/python -m compileall -q -j 0 src  # Tests copy src, so no other test may write bytecode there.
@@ -77,8 +79,10 @@ test-timed:
 test-upgrade: setup
 	$(BIN)/pytest -q tests/upgrade
 
-# Emulated virtual machines. Each needs two idle cores, which `make test` does not leave.
-test-qemu: setup
+# Emulated virtual machines. Each needs two idle cores for its limits on time, so `make test` has only
+# the short test of aborted migrations.
+test-qemu:
+	@scripts/setup.sh qemu-system-x86
 	@scripts/setup-qemu.sh
 	$(PYTEST) -m "qemu and not lab" -n $$(( ($(CPU_COUNT) + 3) / 4 ))
 	$(PYTEST) -m "qemu and lab"

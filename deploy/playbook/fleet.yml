@@ -84,7 +84,7 @@
     unit: "hitless-{{ 'server' if is_server else 'node' }}.service"
   tasks:
     - name: Derive a server's configuration
-      ansible.builtin.import_tasks: server-configuration.yml
+      ansible.builtin.include_tasks: server-configuration.yml
       when: is_server
 
     - name: Install the missing packages

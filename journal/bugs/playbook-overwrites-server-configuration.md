@@ -16,3 +16,6 @@ Keeping the installed files alone was not enough: a new server would still have 
 
 **Test.** `test_repeat_keeps_the_users_and_the_journal_for_old_and_new_servers`. The script of `tools/03` gave every server one
 address, so the second took itself for the journal's machine; a copy with two addresses fails before the fix and passes after it.
+
+The first version imported its tasks under a condition. Ansible evaluates a loop before that, so every node failed. The test has only
+servers; the script of `tools/04` showed it.

@@ -33,7 +33,7 @@ CONFIGURATION_PLAYBOOK = """
 - hosts: servers
   gather_facts: false
   tasks:
-    - ansible.builtin.import_tasks: server-configuration.yml
+    - ansible.builtin.include_tasks: server-configuration.yml
     - ansible.builtin.copy:
         content: "has_journal = {{ has_journal | lower }}\\n{{ server_configuration }}"
         dest: "{{ directory }}/result.toml"
