@@ -13,7 +13,13 @@ overlapped a commit, or that repeats elements, no longer counts as the compariso
 
 **Cost.** One more dump of each written chain.
 
-**Limit.** A replacement in the milliseconds between the commit and the read is taken as right. For the table `hitless_icmp`,
+**Second fix.** A replacement between the commit and the read was taken as right (K28). If another process has committed
+in that time, and the kernel's notifications do not rule out the generation, the agent now writes those chains again and
+reads them anew. A rule change that overlaps a successor's load can therefore take two writes. Comparing with the intended
+expressions would need nft's compiler. `test_rule_that_is_replaced_before_its_read_back_is_repaired` shows it.
+
+**Limit.** A replacement in both intervals is still taken as right, as is one of a base chain just after the activation,
+where a second write could undo another agent's activation. For the table `hitless_icmp`,
 which filters nothing, an agent takes the expressions that it finds at its start as right.
 
 **Tests.** `test_replaced_rule_that_keeps_its_comment_is_repaired` in `tests/agents/test_foreign_changes.py`, and

@@ -2,11 +2,13 @@
 
 import re
 import socket
+import subprocess
 
 import pytest
 
 from hitless_cloud.linux.nftables_netlink import NftablesError
 from hitless_cloud.services.network import agent as network_agent
+from hitless_cloud.services.network.ruleset import RulesetReader
 from tests.agents.overlay import DENIED_PORT, is_received
 from tests.agents.test_audit import suspend_repairs
 from tests.support.waiting import block_until
@@ -92,3 +94,28 @@ def test_guard_that_cannot_be_installed_is_reported_and_retried(overlay, monkeyp
         overlay.wait_until_applied()
     host.call(host.agent._schedule_audit, 0)
     block_until(lambda: host.query_problems() == ())
+
+
+def test_rule_that_is_replaced_before_its_read_back_is_repaired(overlay, monkeypatch):
+    host, guest = overlay.hosts[1], overlay.guests[2]
+    name = f"{host.list_generations()[0]}guest_{guest.address}"
+    record_expressions, listings = RulesetReader.record_expressions, []
+
+    def replace_rule(reader, names):
+        if name in names and not listings:
+            command = ["nft", "-a", f"list chain inet hitless {name}"]
+            listings.append(subprocess.check_output(command, text=True))  # In the host's thread.
+            match = re.search(r'udp dport 7 accept (comment "\w+") # handle (\d+)', listings[0])
+            rule = f"udp dport {DENIED_PORT} accept {match[1]}"
+            subprocess.check_call(
+                ["nft", f"replace rule inet hitless {name} handle {match[2]} {rule}"]
+            )
+        record_expressions(reader, names)
+
+    monkeypatch.setattr(RulesetReader, "record_expressions", replace_rule)
+
+    host.conductor.update_state(ports=(guest.build_port(guest.build_port().rules[1:], 2),))
+    overlay.wait_until_applied()
+
+    assert listings
+    assert "udp dport 7 accept" in host.execute("nft", f"list chain inet hitless {name}")

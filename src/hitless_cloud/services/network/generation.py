@@ -106,19 +106,20 @@ class Generation:
         for addition in _plan_additions(self._loaded, desired):
             if time.monotonic() > deadline:
                 return False
+            foreign_count = self._count_foreign_commits()
             self._commit(build_commands(Ruleset(), addition))
             self._loaded.chains |= addition.chains
             self._loaded.sets |= addition.sets
-            self._reader.record_expressions(addition.chains)
+            self._record_expressions(list(addition.chains), foreign_count)
             for name in addition.sets:
                 self._fill_set(name, desired.sets[name])
         if commands := build_commands(self._loaded, desired):
+            foreign_count = self._count_foreign_commits()
             self._commit(commands)
             previous, chains = self._loaded.chains, desired.chains
             self._loaded = Ruleset(dict(chains), dict(desired.sets))
-            self._reader.record_expressions(
-                [name for name in previous if previous[name] != chains.get(name)]
-            )
+            changed = [name for name in previous if previous[name] != chains.get(name)]
+            self._record_expressions(changed, foreign_count)
         return True
 
     def replace_elements(self, old: Ruleset, new: Ruleset) -> None:
@@ -248,6 +249,22 @@ class Generation:
         self._commit(commands)
         if self._verified_commit_count is not None:
             self._verified_commit_count += 1  # Any other transaction still invalidates it.
+
+    def _record_expressions(self, names: list[str], foreign_count: int) -> None:
+        """Read back the chains that were written at `foreign_count`, as the later reference.
+
+        Another process's commit may have replaced a rule in between, so they are then written once
+        more. A successor's load commits without a pause, and so further attempts would not end.
+        """
+        self._reader.record_expressions(names)
+        chains = {name: self._loaded.chains[name] for name in names if name in self._loaded.chains}
+        if not chains or self._count_foreign_commits() == foreign_count:
+            return
+        commit_count = self._nftables.netlink.get_commit_count()
+        if not self._nftables.rule_out_foreign_changes(self.prefix, commit_count):
+            self._lacks_notifications = True
+            self._commit(build_commands(Ruleset(), Ruleset(chains)))
+            self._reader.record_expressions(chains)
 
     def _may_have_foreign_changes(self, commit_count: int) -> bool:
         """Without the notifications, another process may have changed any object."""
