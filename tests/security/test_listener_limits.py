@@ -5,8 +5,10 @@ import contextlib
 import json
 import resource
 import select
+import shutil
 import socket
 import ssl
+import subprocess
 import sys
 import tempfile
 import time
@@ -130,7 +132,14 @@ async def test_connection_without_a_token_is_not_kept_alive(lab):
         assert b"".join(iter(lambda: connection.recv(4096), b"")).startswith(b"HTTP/1.1 401")
 
 
-@mark_known_issue("proxy-handshake-timeout")
+def mark_before_haproxy_2_9(test):
+    command = ["haproxy", "-cc", "version_atleast(2.9)"]
+    if shutil.which("haproxy") and subprocess.run(command, check=False).returncode == 0:
+        return test
+    return mark_known_issue("proxy-handshake-timeout")(test)
+
+
+@mark_before_haproxy_2_9
 async def test_proxy_closes_an_unfinished_handshake_after_5_s(lab):
     with socket.create_connection((httpx.URL(lab.api_url).host, 443), 15) as connection:
         connection.sendall(b"\x16\x03\x01\x02\x00\x01")  # The start of a ClientHello.

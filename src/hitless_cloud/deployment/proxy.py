@@ -92,6 +92,9 @@ if {{ req.body_size gt {body_bytes} }}
 || {{ sc1_gpc0_rate gt 0 }}
     http-request return status 503 content-type application/json string '{overloaded}' \
 hdr Retry-After 1 if {{ sc1_gpc0_rate gt 0 }}
+    .if version_atleast(2.9)
+    timeout client-hs 5s
+    .endif
     timeout http-request 10s
     timeout http-keep-alive 110s
     timeout server 4s
