@@ -20,6 +20,7 @@ from hitless_cloud.services.messages import (
 from hitless_cloud.services.store import history, operations, reservations
 from hitless_cloud.services.store.ledger import UNLISTED_TENANT
 from tests.control.test_api import get_error
+from tests.control.test_ledger_locks import WAITERS_SQL
 from tests.support.control_plane import (
     get_guests,
     get_tenant_token,
@@ -769,3 +770,18 @@ async def test_services_that_start_before_a_restore_could_show_skip_addresses_on
 
     third_octet = int((await cloud.create_server())["address"].split(".")[2])
     assert third_octet in ([0] if is_heard else range(16, 33))
+
+
+async def test_report_of_an_exit_locks_the_guests_of_other_exits_first(
+    manual_checks, long_lock_timeout, cloud, host
+):
+    deferred_id, exited_id = await cloud.run_server(host), await cloud.run_server(host)
+    await cloud.database.execute("INSERT INTO unverified_exits VALUES ($1, 'host-0')", deferred_id)
+
+    async with cloud.database.transaction() as connection:  # In the order of a switch.
+        await connection.execute("SELECT FROM guests WHERE id = $1 FOR UPDATE", deferred_id)
+        report = asyncio.create_task(report_guest(host, exited_id, "exited"))
+        await wait_until(lambda: cloud.database.fetch(WAITERS_SQL))
+        await connection.execute("SELECT FROM unverified_exits FOR UPDATE NOWAIT")
+
+    await report

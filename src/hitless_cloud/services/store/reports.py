@@ -315,12 +315,12 @@ class ReportRecorder:
 
 async def _record_queue(change: LedgerChange, queue: list[_QueuedReport]) -> None:
     entries = (entry for item in queue for entry in _list_entries(item.report))
+    guest_ids = {uuid.UUID(entry.guest_id) for entry in entries}
+    if ended_ids := [guest_id for item in queue for guest_id in item.row_versions]:
+        guest_ids |= await unverified_exits.list_deferred_guest_ids(change)  # It may confirm them.
     rows, unregistered = await migrations.lock_guests(
-        change,
-        {uuid.UUID(entry.guest_id) for entry in entries},
-        {item.sender.incarnation for item in queue},
+        change, guest_ids, {item.sender.incarnation for item in queue}
     )
-    ended_ids = [guest_id for item in queue for guest_id in item.row_versions]
     version_rows = await change.connection.fetch(_ROW_VERSIONS_SQL, ended_ids) if ended_ids else []
     row_versions = {row[0]: row[1] for row in version_rows}
     batch = ReportBatch()

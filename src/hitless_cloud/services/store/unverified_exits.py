@@ -62,6 +62,11 @@ async def defer_departures(change: LedgerChange, guests: Sequence[tuple[str, uui
     await _defer_guests(change, _DEFER_DEPARTURES_SQL, guests)
 
 
+async def list_deferred_guest_ids(change: LedgerChange) -> set[uuid.UUID]:
+    """A transaction that shares the ledger's lock locks these guests before `confirm_exits`."""
+    return {row[0] for row in await change.connection.fetch("SELECT id FROM unverified_exits")}
+
+
 async def discard_moved_exits(change: LedgerChange) -> None:
     await change.connection.execute(_DISCARD_MOVED_SQL)
 
