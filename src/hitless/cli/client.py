@@ -134,7 +134,10 @@ class OperatorClient:
         await self.request("POST", "/v1/stage", dict, ReleaseRequest(release))
 
     async def plan(self, request: ApplyRequest) -> Plan:
-        return await self.request("POST", "/v1/plan", Plan, request)
+        body = msgspec.to_builtins(request)
+        if not request.policy.wave_ratios:  # A server without a ramp then has its default waves.
+            del body["policy"]["wave_ratios"]
+        return await self.request("POST", "/v1/plan", Plan, body)
 
     async def plan_rollback(self, request: RollbackRequest) -> Plan:
         return await self.request("POST", "/v1/rollback/plan", Plan, request)

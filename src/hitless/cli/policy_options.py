@@ -244,7 +244,7 @@ async def build_policy(
     if window := fields.pop("window", None):
         fields |= {"window_s": window.duration_s, "window_end": window.end}
         if window.end is None and window.duration_s == DEFAULT_WINDOW_S:
-            fields["is_window_chosen"] = True
+            fields["window_s"] += 0.001  # Any other length counts as chosen, also for 0.3.0.
     try:
         return msgspec.convert(fields, Policy)
     except msgspec.ValidationError as error:
