@@ -140,6 +140,8 @@ def test_cancellation_of_a_migration_that_has_just_ended_succeeds():
         class Domain:
             def jobStats(self, flags):
                 return dict(operation=libvirt.VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT)
+            def state(self):
+                return [libvirt.VIR_DOMAIN_RUNNING, 0]
             def abortJob(self):
                 error = libvirt.libvirtError("no job is active on the domain")
                 error.err = (libvirt.VIR_ERR_OPERATION_INVALID,)
@@ -150,3 +152,29 @@ def test_cancellation_of_a_migration_that_has_just_ended_succeeds():
     """
     output = subprocess.check_output(["/usr/bin/python3", "-c", script], env=ENVIRONMENT, text=True)
     assert output == "refused\n"
+
+
+@pytest.mark.parametrize(("duration_s", "expected"), [(4, ""), (60, "aborted after 6 s\n")])
+def test_only_a_stuck_switchover_is_aborted(duration_s, expected):
+    script = f"""if True:
+        import runpy, libvirt
+        program = runpy.run_path({str(PROGRAM)!r})["cancel_migration"].__globals__
+        class Clock:
+            now = 0
+            def monotonic():
+                return Clock.now
+            def sleep(_):
+                Clock.now += 1
+        class Domain:
+            def jobStats(self, flags):
+                stats = dict(operation=libvirt.VIR_DOMAIN_JOB_OPERATION_MIGRATION_OUT)
+                return stats if Clock.now < {duration_s} else dict()
+            def state(self):
+                return [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_MIGRATION]
+            def abortJob(self):
+                print("aborted after", Clock.now, "s")
+        program.update(time=Clock, find_domain=lambda *_: Domain())
+        program["cancel_migration"](None, None)
+    """
+    output = subprocess.check_output(["/usr/bin/python3", "-c", script], env=ENVIRONMENT, text=True)
+    assert output == expected

@@ -38,6 +38,7 @@ from hitless.rpc.tasks import run_concurrently
 _RETAINED_COUNT = 200  # Of finished migrations.
 _SLOW_COMMAND_TIMEOUT_S = 1.0  # After this, one migration's command no longer delays the others.
 _MAX_DETAIL_LENGTH = 500
+_STALL_TIMEOUT_S = 25.0  # After this, a copy that has begun and makes no progress is a blocker.
 
 
 class Migrations:
@@ -56,6 +57,7 @@ class Migrations:
         self._list_names = list_names
         # The following are by the ID of a running migration, and are not worth a write.
         self._copied_mib: dict[str, float] = {}
+        self._progress_times: dict[str, float] = {}
         self._failures: dict[str, str] = {}
         self._start_deadlines: dict[str, float] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
@@ -213,6 +215,7 @@ class Migrations:
                 copied_mib = self._copied_mib.get(key, 0)
                 _finish(state, key, **{"copied_mib": copied_mib} | outcome)
             self._copied_mib.pop(key, None)
+            self._progress_times.pop(key, None)
             self._start_deadlines.pop(key, None)
 
     async def _observe(self, record: MigrationRecord) -> dict[str, Any] | None:
@@ -224,11 +227,18 @@ class Migrations:
         )
         key, observed_s = move.migration_id, time.monotonic()
         observation = await self._runner.query(commands, "observe", request, Observation)
+        if observation.copied_mib > self._copied_mib.get(key, 0):
+            self._progress_times[key] = time.monotonic()
         self._copied_mib[key] = max(observation.copied_mib, self._copied_mib.get(key, 0))
         is_diverging = self._copied_mib[key] > commands.max_copy_ratio * record.guest.memory_mib
         if observation.running:
             if record.is_cancelled or is_diverging:
                 await self._runner.run(commands, "cancel", request)
+            if observed_s - self._progress_times.get(key, observed_s) > _STALL_TIMEOUT_S:
+                raise CommandError(
+                    f"it has copied nothing to {move.destination} for over {_STALL_TIMEOUT_S:g} s;"
+                    " check the link, and the guest's process on both hosts"
+                )
             return None
         is_on_source = (await self._hosts.load_listing(move.source)).has_guest(move.guest_id)
         is_on_destination = False

@@ -5,7 +5,7 @@ from typing import Literal
 from hitless.orchestrator.control.node import effects
 from hitless.orchestrator.control.node.context import AbandonedError, ChangeFailedError, NodeContext
 from hitless.orchestrator.control.retries import is_proven
-from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model.records import NodeAction
 from hitless.orchestrator.planning.replacement import has_same_platform
 from hitless.orchestrator.planning.survey import has_selected, runs_other_bundle
@@ -103,13 +103,31 @@ def apply_action(
     node: NodeContext, action: NodeAction, bundle: Bundle, *, is_lost: bool = False
 ) -> None:
     """With `is_lost`, the node no longer has the effect of the action that has succeeded."""
-    outcome = _run_action(node, action, bundle, is_lost=is_lost)
+    try:
+        outcome = _run_action(node, action, bundle, is_lost=is_lost)
+    except BlockedError as error:
+        if not (action == "reboot" and _drain_late_guests(node, error)):
+            raise
+        outcome = _run_action(node, action, bundle, "drained")
     subject = f"{node.name}/{outcome.component}" if outcome.component else node.name
     if outcome.state == "unresponsive" and not node.job:
         raise AbandonedError(Blocker("member_unreachable", subject, outcome.detail))
     if outcome.state != "succeeded":
         detail = f"{action} for release {bundle.manifest.release} {outcome.state}: {outcome.detail}"
         raise ChangeFailedError(Blocker("step_failed", subject, detail))
+
+
+def _drain_late_guests(node: NodeContext, refusal: BlockedError) -> bool:
+    """Return whether the host had guests, and is empty again. A cordon may not stop every start."""
+    if not (node.scope == "all_guests" and node.goal.kind == "change"):
+        return False  # A restore must not wait for the end of its pause.
+    if any(item.reason != "step_failed" for item in refusal.blockers):
+        return False
+    try:
+        host = node.require(effects.GetHost("late"))
+    except BlockedError:
+        return False
+    return bool(host and host.guests) and node.require(effects.Drain(node.scope, "late"))
 
 
 def _has_applied(node: NodeContext, action: NodeAction, bundle: Bundle, purpose: str = "") -> bool:
