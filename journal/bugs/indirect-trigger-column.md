@@ -13,9 +13,13 @@ the triggers' arguments.
 of `driver_v1` then refused a good contract in `tests/lab/test_renamed_columns.py`, and a model-run test of
 the fix found that the literal `'exited'` in a constraint refused an undo. Both have tests now.
 
-**Limits.** It compares identifiers. A name that is built at run time, or a positional `NEW.*`, is not found,
+**Limits.** It compares identifiers. A name that is built at run time is not found,
 nor is a dropped table that a function names without any column. An unrelated word with the column's name in
 such a function refuses the step.
+
+**Rows copied by position.** `INSERT INTO history SELECT NEW.*` names no column, and shifts or fails once only one of the tables loses
+one. Such a step is now refused (`test_trigger_that_copies_rows_by_position_stops_the_commit`). A trial write was considered and not
+built: it needs a row that passes every constraint, and runs only one branch of a trigger, under the contract's exclusive locks.
 
 **Test.** `test_indirect_use_of_a_dropped_column_stops_the_commit` in `tests/control/test_contract.py`.
 

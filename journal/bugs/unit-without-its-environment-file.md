@@ -11,6 +11,8 @@ checked that the unit reads the file.
 **Fix.** Before it stops anything, a switch compares the loaded unit's `EnvironmentFiles` with that path, and looks for
 later files that set the same variables. A component without `environment` is exempt, since its file changes nothing.
 
+The preflight makes the same check for the running units.
+
 **Cost.** One `systemctl show` for each switch.
 
 **Tests.** `test_unit_is_switched_only_if_it_reads_its_file`.

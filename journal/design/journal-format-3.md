@@ -38,3 +38,4 @@ The dashboard's follower still reads the whole journal after a start. It did not
 
 `resume` opened a new window of 8 h whatever the operator had chosen. Now a chosen window keeps its end, and once that has passed `resume` is
 refused without `--window`. `apply --window 8h` cannot be told from the default, since `Policy` rejects unknown fields and 0.2.1 has to read it.
+Format 4 has `is_window_chosen` for that (`test_chosen_window_of_the_default_length_does_not_start_again`).

@@ -122,6 +122,34 @@ async def test_indirect_use_of_a_dropped_column_stops_the_commit(cloud, driver, 
     await assert_rollback_works(cloud, driver)
 
 
+@pytest.mark.parametrize(
+    ("values", "is_positional"),
+    [
+        ("SELECT NEW.*", True),
+        ("VALUES (NEW.*)", True),
+        ("SELECT (to_jsonb(NEW.*) ->> 'id')::uuid", False),
+    ],
+)
+async def test_trigger_that_copies_rows_by_position_stops_the_commit(
+    cloud, driver, session, values, is_positional
+):
+    await activate_release(cloud, driver)
+    await session.execute(
+        f"""CREATE TABLE history (LIKE servers);
+            CREATE FUNCTION copy_row() RETURNS trigger LANGUAGE plpgsql
+            AS $$BEGIN INSERT INTO history {values}; RETURN NULL; END$$;
+            CREATE TRIGGER audit AFTER INSERT ON servers FOR EACH ROW EXECUTE FUNCTION copy_row()"""
+    )
+
+    if is_positional:
+        with pytest.raises(BlockedError, match="copies the rows of servers into history"):
+            await driver.commit_contract(BUNDLE)
+    else:
+        await driver.commit_contract(BUNDLE)
+
+    assert (await driver.get_version()).contracted == ("1" if is_positional else "2")
+
+
 async def test_trigger_may_read_a_view_that_keeps_the_old_name(cloud, driver, session):
     await activate_release(cloud, driver)
     await session.execute("CREATE VIEW labels AS SELECT label_key AS label FROM servers")

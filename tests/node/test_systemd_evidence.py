@@ -7,7 +7,7 @@ import pytest
 
 from hitless.node.releases import StagedRelease
 from hitless.node.supervision.process import ServiceError
-from hitless.node.supervision.systemd import SystemdSupervisor
+from hitless.node.supervision.systemd import SystemdSupervisor, find_unit_problems
 from hitless.protocol.manifest import Component
 
 SYSTEMCTL = '#!/bin/sh\necho "$1" >>"$0.log"\n[ "$1" != show ] || cat "$0.properties"\n'
@@ -51,6 +51,7 @@ async def test_unit_is_switched_only_if_it_reads_its_file(supervisor, tmp_path, 
     (tmp_path / "defaults").write_text("# The first release.\nRELEASE=1\n")
     lines = (f"EnvironmentFiles={tmp_path / path} (ignore_errors=yes)\n" for path in paths)
     (tmp_path / "systemctl.properties").write_text(RUNNING + "".join(lines))
+    assert len(await find_unit_problems([supervisor, object()])) == bool(problem)
     if problem:
         with pytest.raises(ServiceError, match=problem):
             await supervisor.switch(NEW)

@@ -35,6 +35,7 @@ from hitless.node.steps import RUNNING, StepRunner
 from hitless.node.supervision.process import ServiceError
 from hitless.node.supervision.services import ComponentManager
 from hitless.node.supervision.supervisor import ProcessSupervisor
+from hitless.node.supervision.systemd import find_unit_problems
 from hitless.node.uploads import BundleUpload
 from hitless.protocol import node_messages
 from hitless.protocol.boost import boost_for_switch
@@ -277,6 +278,7 @@ class NodeAgent:
             check_readiness, self._config, self._releases, tls_configs, request
         )
         problems = (*report.problems, *await self._certificates.update_haproxy())
+        problems += await find_unit_problems(self._services.supervisors.values())
         return msgspec.structs.replace(report, problems=problems)
 
     async def _list_service_tls_configs(self) -> list[TlsConfig]:

@@ -45,6 +45,11 @@ SELECT kind, name::text, source FROM (
 WHERE namespace NOT IN ('pg_catalog'::regnamespace, 'information_schema'::regnamespace)"""
 
 _Identifiers = dict[str, set[str]]  # By the description of the text that has them.
+# An INSERT without a column list, of a trigger's whole row. `to_jsonb(NEW.*)` is one value.
+_ROW_COPY = re.compile(
+    r'\binsert\s+into\s+(?:[\w"]+\.)?"?(\w+)"?\s+'
+    r"(?:select\s|values\s*\()(?:[^;]*?,)?\s*(?:\((?:new|old)\)|new|old)\.\*"
+)
 
 
 @asynccontextmanager
@@ -66,6 +71,8 @@ async def verify_triggers(connection: Connection) -> AsyncIterator[None]:
         reached["an argument"] = _split_identifiers(arguments)
         tables = {hook_table}.union(*reached.values())
         for text, identifiers in reached.items():
+            for target in sorted(name[:-1] for name in identifiers if name.endswith("*")):
+                _verify_row_copy(f"{text} of {hook}", hook_table, target, removed_columns)
             for table, column in removed_columns:
                 if column in identifiers and table in tables:
                     raise SchemaStepError(
@@ -74,11 +81,27 @@ async def verify_triggers(connection: Connection) -> AsyncIterator[None]:
                     )
 
 
+def _verify_row_copy(
+    description: str, source: str, target: str, removed_columns: list[tuple[str, str]]
+) -> None:
+    """The values are assigned by position, so both tables must lose the same columns."""
+    lost = ({column for table, column in removed_columns if table == t} for t in (source, target))
+    if columns := sorted(set.symmetric_difference(*lost)):
+        raise SchemaStepError(
+            f"{description} copies the rows of {source} into {target} by position, and this step"
+            f" removes the columns {columns} from only one of them; name the columns in its INSERT"
+        )
+
+
 def _split_identifiers(text: str) -> set[str]:
-    """Return the words outside comments, also in strings. A called name is also there with "("."""
+    """Return the words outside comments, also in strings.
+
+    A called name is also there with "(", and the target of a `_ROW_COPY` with "*".
+    """
     code = re.sub(r"('[^']*')|--[^\n]*|/\*.*?\*/", r"\1 ", text.lower(), flags=re.DOTALL)
     calls = re.findall(r'(\w+)"?\s*\(', code)
-    return {*re.findall(r"\w+", code), *(f"{name}(" for name in calls)}
+    targets = (f"{name}*" for name in _ROW_COPY.findall(code))
+    return {*re.findall(r"\w+", code), *(f"{name}(" for name in calls), *targets}
 
 
 def _find_reached_texts(identifiers: set[str], routines: dict[str, _Identifiers]) -> _Identifiers:

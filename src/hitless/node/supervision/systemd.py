@@ -13,7 +13,7 @@ import logging
 import os
 import re
 import time
-from collections.abc import Mapping, Set
+from collections.abc import Iterable, Mapping, Set
 from pathlib import Path
 from typing import Literal
 
@@ -88,6 +88,17 @@ async def find_running_units(
         for status in statuses
         if (release := releases.staged.get(status.release)) and get_unit(release, name) == unit
     }
+
+
+async def find_unit_problems(supervisors: Iterable[object]) -> tuple[str, ...]:
+    """Return why a switch or a restore of the running units would not change their release."""
+    problems = []
+    for supervisor in [item for item in supervisors if isinstance(item, SystemdSupervisor)]:
+        try:
+            await supervisor.require_environment_file(supervisor.release)
+        except ServiceError as error:
+            problems.append(str(error))
+    return tuple(problems)
 
 
 def _get_invocation_path(config: NodeConfig, name: str) -> Path:
@@ -169,7 +180,7 @@ class SystemdSupervisor:
 
     async def switch(self, release: StagedRelease) -> None:
         async with self._lock:
-            await self._require_environment_file(release)
+            await self.require_environment_file(release)
             await self._prepare_stop(release)
             start_unix_s = time.time()
             try:
@@ -198,7 +209,7 @@ class SystemdSupervisor:
     async def query(self, name: str, argument: bytes) -> bytes:
         raise ServiceError(f"{self._name} is a systemd unit and answers no query")
 
-    async def _require_environment_file(self, release: StagedRelease) -> None:
+    async def require_environment_file(self, release: StagedRelease) -> None:
         """The file's header names the release of every later invocation, so each must read it."""
         names, path = release.components[self._name].environment.keys(), self._environment_path
         if not names:
