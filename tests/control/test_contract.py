@@ -61,6 +61,16 @@ async def assert_rollback_works(cloud, driver, bundle=BUNDLE):
     assert row["label"] == "a=b" and "label_key" not in dict(row)
 
 
+async def test_expansion_runs_again_beside_the_functions_that_a_restore_has_left(cloud, driver):
+    await driver.advance_schema_step(BUNDLE, EXPAND)
+    await driver.undo_schema_step(BUNDLE, EXPAND)
+    await cloud.database.execute(
+        "CREATE FUNCTION split_label() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'"
+    )
+    await activate_release(cloud, driver)
+    assert await cloud.database.fetch_value("SELECT label_key FROM servers") == "a"
+
+
 async def test_view_on_a_dropped_column_stops_the_commit(cloud, driver, session):
     await activate_release(cloud, driver)
     await session.execute("CREATE VIEW billing AS SELECT label FROM servers")

@@ -41,6 +41,12 @@ _STANDBY_POLL_INTERVAL_S = 0.01
 _VALIDATION_TIMEOUT_S = 3600.0
 _LOCK_POLL_INTERVAL_S = schema.LOCK_TIMEOUT_MS / 6 / 1000
 _COMMIT_STEP = "commit_contract"
+_STEP_RECORD_SQL = "SELECT FROM schema_progress WHERE release = $1 AND step = $2"
+_UNUSED_TRIGGER_FUNCTIONS_SQL = """
+SELECT oid::regprocedure::text FROM pg_proc
+WHERE proname = ANY($1::name[]) AND prorettype = 'trigger'::regtype
+AND pronamespace = current_schema()::regnamespace
+AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgfoid = pg_proc.oid)"""
 
 T = TypeVar("T")
 Transaction = Callable[[float], AbstractAsyncContextManager[Connection]]  # Takes a timeout.
@@ -86,7 +92,7 @@ class SchemaRunner:
                 verify_triggers(connection),
                 preserve_interface(connection),
             ):
-                await schema.apply_step(connection, bundle, step)
+                await _apply_over_leftovers(connection, bundle, step, sql)
             # Not fenced: it changes no data, and a new leader must not wait for its scan.
             async with self._begin_unfenced(_VALIDATION_TIMEOUT_S) as connection:
                 await schema.validate_constraints(connection, bundle, step)
@@ -274,6 +280,19 @@ class SchemaRunner:
                 await asyncio.sleep(started_at + 2 * conversion_s - time.monotonic())
             if position.done or time.monotonic() > deadline:
                 return SchemaProgress(*position)
+
+
+async def _apply_over_leftovers(
+    connection: Connection, bundle: Bundle, step: SchemaStep, sql: str
+) -> None:
+    """`pg_restore --clean` of an earlier dump removes the step's record, but not its functions."""
+    names = re.findall(r"\bcreate\s+function\s+(\w+)\s*\(\s*\)", sql.lower())
+    leftovers = await connection.fetch(_UNUSED_TRIGGER_FUNCTIONS_SQL, names) if names else []
+    if leftovers and not await connection.fetch(
+        _STEP_RECORD_SQL, schema.get_format_version(bundle.manifest), step.name
+    ):
+        await connection.execute(f"DROP FUNCTION {', '.join(row[0] for row in leftovers)}")
+    await schema.apply_step(connection, bundle, step)
 
 
 def _read_files(bundle: Bundle, *paths: str) -> str:
