@@ -19,4 +19,7 @@ One that keeps the version, such as from before the expansion in a running upgra
 
 **Rejected.** A periodic comparison leaves an interval in which a scan reads the wrong floor.
 
+**Wrong guess.** A lost `finalize` first paused. Control nodes with new disks then stayed on their initial release until `resume`, since no job repaired them any more.
+That upgrade now runs up to its hold by itself.
+
 **Tests.** `tests/orchestrator/test_recovery_gate.py`.

@@ -51,11 +51,18 @@ Simulated: an upgrade without reboots, then the loss of the whole journal at its
 | 1,000 | 100 | 1,135 | 1,005 | 0.07 s | 1,058 B |
 | 10,000 | 100 | 10,135 | 10,815 | 0.84 s | 1,059 B |
 
-An idle leader sends none. The replicas cost two requests for each node and minute.
+An idle leader saves none, and reads at most 128 a minute. The replicas cost two requests for each node and minute.
 
 The code did not become shorter: the change added 2,029 lines of source and deleted 1,690. The inference and the replicas went, but the
 header's types, the conversion of 0.2.1's files and the witnesses came, and OpenStack and the built-in cloud gained what only the static
 driver had.
+
+## The model test
+
+`tests/orchestrator/test_random_restores.py` draws a history of commands, an earlier state of the journal, of the cloud and of one node's header, and up to six
+silent hosts. It then follows the runbook, and requires that no node switches to a rejected release, no undo follows a contract, the operator's cordons remain,
+and the operation ends. It found one bug: a leader on an old disk had cordoned a host before it noticed the loss, and the recovery took that cordon for a reboot in
+progress, after the contract. It has the simulated driver only, so it does not cover the schema table or an upgrade of hitless itself.
 
 ## What failed
 

@@ -101,8 +101,8 @@ async def test_operation_whose_end_the_cloud_has_lost_ends_again(result, journal
         assert not cloud.list_records(records.JobStarted)
         if result == "finalized":
             status = cloud.get_status()
-            assert (status.state, status.can_roll_back) == ("paused", False)
-            await cloud.resume(soak_s=0, finalize=True)
+            assert (status.state, status.can_roll_back) == ("ready_to_finalize", False)
+            await cloud.finalize()
         await cloud.wait_for_state(result, 120)
         assert (cloud.world.version, list_releases(cloud)) == (version, {version.cap})
 

@@ -134,7 +134,7 @@ class Adoption:
         policy = replace(policy, finalize=is_committed, canary_hosts=())
         if is_committed or operation.is_finished:
             policy = replace(policy, window_end=None)
-        if is_committed or operation.is_rollback:
+        if is_committed or operation.is_rollback or operation.is_finished:
             policy = replace(policy, soak_s=0)
         nodes = [] if is_committed else find_remaining_nodes(transition, survey, {}, hosts, {})
         guarantees = environment.driver.guarantees
@@ -152,6 +152,7 @@ class Adoption:
         if operation.is_irreversible and not is_committed:
             self._submit(records.RollbackEnded(operation.new_release))
         is_decided = is_committed or is_urgent or "verify" in operation.finished_steps
+        is_decided |= operation.is_finished  # If the cloud has lost the contract, the hold follows.
         pause = records.Paused((Blocker("journal_restored", "journal", detail),), needs_resume=True)
         needs_pause = bool(operation.pause_cause) or not (is_decided and self._finding.headers)
         for node in rebooting.keys() - self._finding.headers.keys():
