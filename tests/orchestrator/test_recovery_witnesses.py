@@ -4,6 +4,7 @@ import asyncio
 import functools
 
 import pytest
+from msgspec.structs import replace
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
@@ -149,3 +150,22 @@ async def test_host_of_a_lost_maintenance_passes_its_hooks(monkeypatch, failing_
             : len(cordons)
         ]
         assert hooks.calls[-1] == (failing_kind or "after_host", "host-2", "1")
+
+
+@on_virtual_loop
+async def test_takeover_in_the_hold_of_an_unregistered_fleet_writes_no_newer_format(monkeypatch):
+    async def refuse_call(node, *arguments):
+        raise UnknownMethodError("unknown method")
+
+    async with Cloud() as cloud:
+        await reach_hold(cloud)
+        cloud.leaders.kill()
+        journal = cloud.world.journal  # As hitless 0.2.1 has written it.
+        for index, entry in enumerate(journal):
+            if isinstance(entry.record, records.FleetRegistered):
+                journal[index] = replace(entry, record=records.ManualCommand("stage", "2"))
+        for method in ("load_header", "save_header"):
+            monkeypatch.setattr(SimulatedNode, method, refuse_call)
+        await asyncio.sleep(120)
+        assert not cloud.list_records(records.FleetRegistered)
+        assert cloud.get_status().state == "ready_to_finalize"

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from hitless.orchestrator.model import records
+from hitless.orchestrator.model import records, snapshots
 from hitless.orchestrator.model.clock import SystemClock
 from hitless.orchestrator.model.snapshots import compute_snapshot_format
 from hitless.orchestrator.runtime import recorder as recorder_module
@@ -58,6 +58,24 @@ async def test_snapshot_of_a_replaced_journal_is_ignored(leader, store, database
     record = records.HostDeferred("host-0", False)
     await store.append(leader.epoch, [records.Entry(n, 0, leader.epoch, record) for n in (3, 4, 5)])
     assert (await load_state(store)).deferred_hosts == {"host-1"}
+
+
+async def test_snapshot_whose_read_always_times_out_is_ignored(leader, store, monkeypatch):  # noqa: F811
+    async def raise_timeout(snapshot_format):
+        raise ConnectionError("no reply within 2 s")
+
+    monkeypatch.setattr(store, "load_snapshot", raise_timeout)
+    async with asyncio.timeout(60):
+        assert await load_state(store) == leader.state
+
+
+def test_format_depends_on_the_code_of_the_replay(monkeypatch, tmp_path):
+    monkeypatch.setattr(snapshots, "__file__", str(tmp_path / "snapshots.py"))
+    formats = set()
+    for source in ("first", "second"):
+        (tmp_path / "replay.py").write_text(source)
+        formats.add(compute_snapshot_format.__wrapped__())
+    assert len(formats) == 2
 
 
 async def test_superseded_leader_saves_no_snapshot(leader, store):  # noqa: F811

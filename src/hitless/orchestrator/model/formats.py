@@ -174,5 +174,5 @@ def downgrade_record(record: records.Record, version: int) -> records.Record | N
         return None
     raise FormatError(
         f"{type(record).__name__} needs format version {needed_version}, but the limit is"
-        f" {version} until the upgrade of hitless is finalized"
+        f" {version} until the upgrade of hitless is finalized, and no older server runs"
     )

@@ -4,7 +4,11 @@ import msgspec
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import reboot_state, records, release_history
-from hitless.orchestrator.model.formats import upgrade_record
+from hitless.orchestrator.model.formats import (
+    JOURNAL_FORMAT_VERSION,
+    get_format_version,
+    upgrade_record,
+)
 from hitless.orchestrator.model.maintenance_replay import (
     apply_to_maintenance,
     drop_canary,
@@ -140,6 +144,8 @@ def apply_entry(state: JournalState, entry: records.Entry) -> None:
             assert operation is not None
             _apply_to_operation(state, operation, entry)
     state.sequence = entry.sequence
+    if state.format_version < JOURNAL_FORMAT_VERSION:
+        state.format_version = max(state.format_version, get_format_version(entry.record))
     state.recovery.apply_entry(entry)
     operation = state.get_unfinished_operation()
     state.may_have_probes = bool(operation and (state.may_have_probes or operation.is_analyzed))

@@ -7,6 +7,7 @@ import dataclasses
 import functools
 import hashlib
 import importlib.metadata
+from pathlib import Path
 
 import msgspec
 
@@ -15,11 +16,14 @@ from hitless.orchestrator.model.state import JournalError, JournalState
 
 @functools.cache
 def compute_snapshot_format() -> str:
-    """Return a digest of the state's types, and of the version whose replay fills them."""
+    """Return a digest of the state's types, and of the code whose replay fills them."""
     description = (
         f"{importlib.metadata.version('hitless')} {msgspec.inspect.type_info(JournalState)}"
     )
-    return hashlib.sha256(description.encode()).hexdigest()
+    digest = hashlib.sha256(description.encode())
+    for path in sorted(Path(__file__).parent.glob("*.py")):
+        digest.update(path.read_bytes())
+    return digest.hexdigest()
 
 
 def encode_snapshot(state: JournalState) -> bytes:
@@ -32,5 +36,6 @@ def load_snapshot(state: JournalState, content: bytes) -> None:
         loaded = msgspec.msgpack.decode(content, type=JournalState)
     except msgspec.DecodeError as error:
         raise JournalError(f"the snapshot is unreadable: {error}") from None
+    loaded.standby_format_version = state.standby_format_version  # It is no result of the replay.
     for field in dataclasses.fields(state):
         setattr(state, field.name, getattr(loaded, field.name))

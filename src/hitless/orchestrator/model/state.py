@@ -326,6 +326,9 @@ class JournalState:
     has_stale_driver_state: bool = False  # Until the recovery, or the operation it adopts, ends.
     # While hitless itself is upgraded: the newest journal format that its previous version reads.
     max_format_version: int | None = None
+    format_version: int = 1  # The newest of any entry.
+    # The newest that the running older servers read. The server observes it; no record has it.
+    standby_format_version: int | None = None
 
     @property
     def is_recovered(self) -> bool:
@@ -336,9 +339,16 @@ class JournalState:
         sequences = (self.command_sequences.get((command, node), 0) for command in commands)
         return max(sequences) > self.recovery.restore_sequence
 
+    def get_format_limit(self) -> int | None:
+        """A standby that cannot read the journal's present entries limits nothing."""
+        standby = self.standby_format_version
+        if standby is None or standby < self.format_version:
+            return self.max_format_version
+        return min(standby, self.max_format_version or standby)
+
     def is_format_limited(self) -> bool:
         """Whether the records of format version 4 are excluded."""
-        return self.max_format_version is not None and self.max_format_version < 4
+        return (self.get_format_limit() or 4) < 4
 
     def get_restore_strategy(self, change: records.MaintenanceStarted) -> Strategy:
         """Since the host's `change`, a job may have rebooted it, and any guest may have arrived."""

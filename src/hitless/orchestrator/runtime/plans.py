@@ -68,7 +68,7 @@ class PlanBuilder:
     async def check_new_policy(self, release: str, policy: Policy) -> None:
         """Raises RefusedError if an operation cannot start with `policy`."""
         check_policy(policy, self.environment.clock.get_time())
-        if version := self.state.max_format_version:
+        if version := self.state.get_format_limit():
             downgrade_record(records.PolicyChanged(policy, 0), version)
         await check_selection(self.environment, release, policy)
         await self.check_blackout_subjects(policy.blackouts)

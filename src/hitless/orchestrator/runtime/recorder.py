@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 from typing import NoReturn, TypeVar
@@ -33,6 +34,8 @@ _MAX_COMMIT_DELAY_S = 0.01
 _RETRY_INTERVAL_S = 0.1
 SNAPSHOT_ENTRY_COUNT = 10_000  # Between two snapshots.
 _SNAPSHOT_POLL_INTERVAL_S = 1.0
+_SNAPSHOT_RETRY_INTERVAL_S = 30.0
+_SNAPSHOT_ATTEMPT_COUNT = 5
 _MAX_WAIT_S = 3600.0
 # Records that cannot change what may start next.
 _DETAIL_RECORDS = (
@@ -105,9 +108,15 @@ class Recorder:
         self.committed_sequence, self._has_loaded = self.state.sequence, True
 
     async def _load_snapshot(self, snapshots: SnapshotStore) -> None:
-        content = await self.retry_call(lambda: snapshots.load_snapshot(compute_snapshot_format()))
+        attempts = itertools.count(1)
+
+        async def read_snapshot() -> bytes | None:
+            if next(attempts) > _SNAPSHOT_ATTEMPT_COUNT:  # The replay reads smaller pages.
+                raise JournalError(f"the snapshot's read has failed: {self.outage_cause}")
+            return await snapshots.load_snapshot(compute_snapshot_format())
+
         try:
-            if content is not None:
+            if (content := await self.retry_call(read_snapshot)) is not None:
                 load_snapshot(self.state, content)
         except JournalError as error:
             _warnings.log_warning(f"replaying the whole journal, because {error}")
@@ -118,12 +127,15 @@ class Recorder:
         while self._snapshots:
             if (sequence := self.state.sequence) - self._snapshot_sequence >= SNAPSHOT_ENTRY_COUNT:
                 content = encode_snapshot(self.state)
-                with contextlib.suppress(ConnectionError):
+                try:
                     await self.commit(sequence)
                     await self._snapshots.save_snapshot(
                         compute_snapshot_format(), sequence, content
                     )
                     self._snapshot_sequence = sequence
+                except ConnectionError as error:
+                    _warnings.log_warning(f"cannot save the journal's snapshot: {error}")
+                    await asyncio.sleep(_SNAPSHOT_RETRY_INTERVAL_S)
             await asyncio.sleep(_SNAPSHOT_POLL_INTERVAL_S)
 
     async def retry_call(self, function: Callable[[], Awaitable[T]]) -> T:
@@ -141,7 +153,7 @@ class Recorder:
 
     def submit(self, record: records.Record, actor: str = "") -> None:
         """Change the state. No effect may depend on the change before `commit` returns."""
-        version = self.state.max_format_version or JOURNAL_FORMAT_VERSION
+        version = self.state.get_format_limit() or JOURNAL_FORMAT_VERSION
         if isinstance(record, records.FormatLimited):
             version = record.version
         if isinstance(record, INFORMATIONAL_TYPES) and not self.state.recovery.fleet_id:

@@ -33,6 +33,7 @@ from hitless.server.leadership import self_upgrade
 from hitless.server.leadership.election import Candidate, LeaseKeeper
 from hitless.server.leadership.forecasts import Forecaster
 from hitless.server.leadership.hooks import CommandHooks
+from hitless.server.leadership.older_servers import OlderServers
 from hitless.server.leadership.server_checks import DirectoryServerChecks
 from hitless.server.leadership.side_tasks import run_side_task
 from hitless.server.leadership.signals import ConfiguredSignals
@@ -107,6 +108,7 @@ class Term:
             await run_concurrently(
                 self._hold_lease(),
                 self._run_orchestrator(),
+                self._leadership.older_servers.run(self.orchestrator.state),
                 self._keep_warm(),
                 self._mark_ready(),
                 self._raise_refusal(),
@@ -161,6 +163,7 @@ class Term:
         """JournalError also ends a standby, which could otherwise win a lease and not lead."""
         while not await wait_for_event(self._is_elected, _REPLAY_INTERVAL_S):
             await self.orchestrator.environment.recorder.load()
+        await self._leadership.older_servers.wait_for_first_check()
         # Loads again: only a read that starts after the election has the predecessor's last entry.
         await self.orchestrator.run()
 
@@ -241,6 +244,7 @@ class Leadership:
             config.bundle_directory, config.release_key, lambda: self.bundle_store.uploads.bundles
         )
         self.candidate = Candidate(database, config.name)
+        self.older_servers = OlderServers(database, config.name, config.url)
         self._term: Term | None = None
 
     def get_term(self) -> Term | None:

@@ -30,6 +30,7 @@ from hitless.orchestrator.model.state import JournalError, JournalState
 from hitless.protocol.headers import Position
 from hitless.server.storage import driver_documents
 from hitless.server.storage.bundle_chunks import BundleRow, join_rows, split_rows
+from hitless.server.storage.directory import list_older_servers
 from hitless.server.storage.driver_documents import RESTORED_EPOCH, DocumentRow
 from hitless.server.storage.store import (
     LEASE_S,
@@ -87,7 +88,7 @@ class Backup(msgspec.Struct, frozen=True):
     def build_replaced_header(self, current: "Backup") -> ReplacedJournalNoted | None:
         """Return what a restore keeps of the journal `current`, in case no node has a header.
 
-        It has to be intact and to continue this backup, and no server of 0.2.1 may be reading it.
+        It has to be intact and to continue this backup, and no older server may be reading it.
         """
         if current.count_missing_entries(self) or not self.count_missing_entries(current):
             return None
@@ -202,6 +203,8 @@ async def restore_backup(
     The new epoch fences a leader that was only paused or partitioned. The next leader finds the
     changed `restore_marker`, and then compares the cloud with the journal.
     """
+    if replaced and await list_older_servers(database):
+        replaced = None  # They could not read its record.
     async with database.transaction(_TRANSFER_TIMEOUT_S) as connection:
         await connection.execute("SET LOCAL idle_in_transaction_session_timeout = '1min'")
         arguments = (lease.epoch, lease.renewal_count, backup.epoch)

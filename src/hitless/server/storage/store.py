@@ -51,6 +51,7 @@ CREATE TABLE IF NOT EXISTS journal_snapshot (
     content bytea NOT NULL
 );
 CREATE TABLE IF NOT EXISTS server_urls (name text PRIMARY KEY, url text NOT NULL);
+CREATE TABLE IF NOT EXISTS server_formats (name text PRIMARY KEY, format_version integer NOT NULL);
 CREATE TABLE IF NOT EXISTS webhook_cursors (name text PRIMARY KEY, sequence bigint NOT NULL);
 CREATE TABLE IF NOT EXISTS uploaded_bundles (
     release text PRIMARY KEY,
