@@ -17,7 +17,7 @@ from hitless.node.supervision.systemd import EnvironmentHeader
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.formats import JOURNAL_FORMAT_VERSION
 from hitless.protocol import bundle, guest, node_api, node_messages, supervision
-from hitless.protocol.headers import Header
+from hitless.protocol.headers import ExtendedHeader, Header
 from hitless.protocol.manifest import Manifest
 from hitless.rpc.peer import Frame
 from hitless_cloud.compat import membership
@@ -78,6 +78,7 @@ PRODUCT_TYPES = {
     "5 migration stream": tuple[FramesHello, MachineSetup, ExpectSockets, Checkpoint],
     "command record 1": CommandRecord,
     "header 1": Header,
+    "header 2": ExtendedHeader,
     "static guests 1": GuestState,
     "static guests 2": GuestExtension,
     "manifest 3": Manifest,

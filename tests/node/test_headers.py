@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from hitless.node.client import _CALL_TIMEOUTS_S
-from hitless.protocol.headers import FleetHeader, Header, NodeHeader, Position
+from hitless.protocol.headers import ExtendedHeader, FleetHeader, Header, NodeHeader, Position
 from hitless.protocol.node_api import NodeRefusedError, NodeUnreachableError, StaleEpochError
 from hitless.protocol.readiness import ReadinessRequest
 
@@ -32,6 +32,12 @@ async def test_next_epoch_may_have_a_lower_position(node):
     await node.client.save_header(node.name, create_header(1, 5))
     await (client := node.create_client(epoch=2)).save_header(node.name, create_header(1, 1))
     assert await client.load_header(node.name) == create_header(1, 1)
+
+
+async def test_header_of_format_2_is_stored(node):
+    header = ExtendedHeader(2, Position(1, 1), FleetHeader("fleet"), NodeHeader(), True)
+    await node.client.save_header(node.name, header)
+    assert await node.client.load_header(node.name) == header
 
 
 @pytest.mark.parametrize("name", ["header.json", "replica-static_schema"])

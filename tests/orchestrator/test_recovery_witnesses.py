@@ -11,7 +11,7 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.runtime.core import Orchestrator
 from hitless.orchestrator.runtime.manual import ManualOperations
-from hitless.protocol.node_api import UnknownMethodError
+from hitless.protocol.node_api import NodeRefusedError, UnknownMethodError
 from hitless_lab.simulator import leaders
 from hitless_lab.simulator.node import SimulatedNode
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
@@ -169,3 +169,40 @@ async def test_takeover_in_the_hold_of_an_unregistered_fleet_writes_no_newer_for
         await asyncio.sleep(120)
         assert not cloud.list_records(records.FleetRegistered)
         assert cloud.get_status().state == "ready_to_finalize"
+
+
+@pytest.mark.parametrize("case", ["answers", "is silent", "was upgraded"])
+@on_virtual_loop
+async def test_postponed_reboot_outlives_the_journal(case):
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 0]]}) as cloud:
+        await ManualOperations(cloud.orchestrator).postpone_reboot("host-0", actor=ACTOR)
+        await asyncio.sleep(10)
+        header = cloud.world.nodes["host-0"].header
+        if case == "was upgraded":
+            await cloud.apply(finalize=True)
+            await cloud.wait_for_state("finalized")
+            await asyncio.sleep(10)
+            cloud.world.nodes["host-0"].header = header
+        elif case == "is silent":
+            cloud.stop_component("host-0", "node_agent")
+        await restore_journal(cloud, 1)
+        cloud.continue_components("host-0")
+        await asyncio.sleep(30)
+        expected = set() if case == "was upgraded" else {"host-0"}
+        assert cloud.orchestrator.state.postponed_hosts == expected
+
+
+@on_virtual_loop
+async def test_agent_that_refuses_format_2_stores_the_rest_of_its_header(monkeypatch):
+    async def save_header(node, header):
+        if header.format_version != 1:
+            raise NodeRefusedError("Invalid enum value 2")
+        node.header = header
+
+    monkeypatch.setattr(SimulatedNode, "save_header", save_header)
+    async with Cloud() as cloud:
+        manual = ManualOperations(cloud.orchestrator)
+        await manual.postpone_reboot("host-0", actor=ACTOR)
+        await manual.cordon_host("host-0", actor=ACTOR)
+        await asyncio.sleep(10)
+        assert cloud.world.nodes["host-0"].header.node.cordons == {"operator"}

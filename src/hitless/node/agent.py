@@ -42,7 +42,7 @@ from hitless.protocol.boost import boost_for_switch
 from hitless.protocol.bundle import BundleError
 from hitless.protocol.certificates import CERTIFICATES_QUERY
 from hitless.protocol.configuration import ConfigurationError, NodeConfig
-from hitless.protocol.headers import Header
+from hitless.protocol.headers import decode_header
 from hitless.protocol.manifest import NamedCommand, Reboot
 from hitless.protocol.node_api import NodeRefusedError, NodeStatus, RebootAction, StepOutcome
 from hitless.protocol.node_messages import NODE_API_VERSION, BundleChunk, NodeRequest
@@ -206,7 +206,7 @@ class NodeAgent:
                     self._header_executor, self._headers.load_header, self._list_staged_digests()
                 )
             case "save_header":
-                header = msgspec.msgpack.decode(request.content, type=Header)
+                header = decode_header(msgspec.msgpack.decode, request.content)
                 await asyncio.get_running_loop().run_in_executor(
                     self._header_executor, self._headers.save_header, request.epoch, header
                 )

@@ -12,7 +12,7 @@ import msgspec
 from hitless.node.transfers import MAX_CONCURRENCY, BundleSources, BundleTransfer, TransferWindow
 from hitless.protocol import node_messages
 from hitless.protocol.bundle import MAX_INLINE_BYTES, Bundle
-from hitless.protocol.headers import Header
+from hitless.protocol.headers import Header, decode_header
 from hitless.protocol.installation import InstallationStatus
 from hitless.protocol.node_api import (
     NodeRefusedError,
@@ -34,7 +34,7 @@ _PING_INTERVAL_S = 1.0
 _MAX_CALL_S = 86400.0
 # A node whose disk has stalled still answers pings.
 _CALL_TIMEOUTS_S = {"load_header": 10.0, "save_header": 30.0}
-_HEADER_DECODER = msgspec.msgpack.Decoder[Header | None](Header | None)
+_NO_HEADER = msgspec.msgpack.encode(None)
 _READ_METHODS = ("get_status", "check_readiness", "get_installation")
 
 
@@ -137,7 +137,8 @@ class NodeClient:
         await self._call_with_epoch(node, "save_header", content=msgspec.msgpack.encode(header))
 
     async def load_header(self, node: str) -> Header | None:
-        return _HEADER_DECODER.decode(await self._call_with_epoch(node, "load_header"))
+        reply = await self._call_with_epoch(node, "load_header")
+        return None if reply == _NO_HEADER else decode_header(msgspec.msgpack.decode, reply)
 
     async def _call_with_bundle(
         self, node: str, method: str, bundle: Bundle, **fields: Any

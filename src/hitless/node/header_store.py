@@ -3,7 +3,8 @@
 The header has a file of its own, so a node agent of 0.2.1 still reads the rest of the state.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -18,6 +19,7 @@ from hitless.protocol.headers import (
     OperationHeader,
     Position,
     ReleaseHeader,
+    decode_header,
 )
 from hitless.protocol.node_api import NodeRefusedError
 from hitless.protocol.stored_attempts import RETAINED_KEY, Attempts, convert_attempts
@@ -61,19 +63,19 @@ class HeaderStore:
 
     def load_header(self, digests: Mapping[str, str]) -> Header | None:
         """`digests` are those of the staged releases."""
-        if header := self._read_file(HEADER_FILE_NAME, Header):
+        if header := self._read_file(HEADER_FILE_NAME, partial(decode_header, msgspec.json.decode)):
             return header
-        schema = self._read_file(_SCHEMA_REPLICA_NAME, _SchemaReplica)
-        cordons = self._read_file(_CORDON_REPLICA_NAME, _CordonReplica)
+        schema = self._read_file(_SCHEMA_REPLICA_NAME, msgspec.json.Decoder(_SchemaReplica).decode)
+        cordons = self._read_file(_CORDON_REPLICA_NAME, msgspec.json.Decoder(_CordonReplica).decode)
         node = NodeHeader(cordons.owners) if cordons else NodeHeader()
         if schema:
             return Header(1, Position(0, schema.revision), _convert_replica(schema, digests), node)
         return Header(1, Position(0, 0), FleetHeader(cordons.fleet_id), node) if cordons else None
 
-    def _read_file(self, name: str, content_type: type[T]) -> T | None:
+    def _read_file(self, name: str, decode: Callable[[bytes], T]) -> T | None:
         path = self._directory / name
         try:
-            return msgspec.json.decode(path.read_bytes(), type=content_type)
+            return decode(path.read_bytes())
         except FileNotFoundError:
             return None
         except (OSError, ValueError, RecursionError) as error:

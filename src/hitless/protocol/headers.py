@@ -3,7 +3,10 @@
 The protocol is described in `hitless.orchestrator.runtime.recovery`.
 """
 
-from typing import Any, Literal, NamedTuple
+from collections.abc import Callable
+from typing import Any, Literal, NamedTuple, cast
+
+import msgspec
 
 from hitless.protocol.configuration import Strict
 
@@ -110,3 +113,24 @@ class Header(Strict, frozen=True):
     def is_converted(self) -> bool:
         """Whether it was read from the `replica-*` files of hitless 0.2.1, which have no epoch."""
         return self.position.epoch == 0
+
+
+class ExtendedHeader(Header, frozen=True):
+    """Hitless 0.3.0 cannot read it, so a node has one only while it needs its field."""
+
+    format_version: Literal[2]  # type: ignore[assignment]
+    is_reboot_postponed: bool  # For the next upgrade.
+
+
+class _VersionPrefix(msgspec.Struct):
+    format_version: int
+
+
+def decode_header(decode: Callable[..., Any], content: bytes) -> Header:
+    """`decode` is msgspec's, for JSON or MessagePack. Raises msgspec.DecodeError."""
+    is_extended = decode(content, type=_VersionPrefix).format_version == 2
+    return cast(Header, decode(content, type=ExtendedHeader if is_extended else Header))
+
+
+def has_postponed_reboot(header: Header) -> bool:
+    return isinstance(header, ExtendedHeader) and header.is_reboot_postponed

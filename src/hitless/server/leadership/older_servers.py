@@ -27,9 +27,14 @@ class OlderServers:
         state.standby_format_version = self._format_version
         while True:
             with contextlib.suppress(ConnectionError):
+                if not self._is_checked.is_set():  # No election waits for a silent server's probe.
+                    servers = await directory.list_older_servers(self._database)
+                    versions = (server.format_version for server in servers.values())
+                    self._format_version = min(versions, default=None)
+                    state.standby_format_version = self._format_version
+                    self._is_checked.set()
                 self._format_version = await self.find_format_version()
                 state.standby_format_version = self._format_version
-                self._is_checked.set()
             await asyncio.sleep(_CHECK_INTERVAL_S if self._is_checked.is_set() else 0.1)
 
     async def wait_for_first_check(self) -> None:

@@ -41,6 +41,7 @@ from hitless.protocol.headers import (
     NodeHeader,
     OperationHeader,
     Position,
+    has_postponed_reboot,
 )
 from hitless.protocol.installation import is_hitless_release
 
@@ -56,12 +57,22 @@ async def recover_late_node(recorder: Recorder, driver: Driver, node: str, heade
     if not state.recovery.lacks_position(header.position):
         return
     await restore_late_cordons(recorder, driver, node, header)
+    restore_postponement(recorder, node, header)
     if node not in state.maintenances:
         _, reboot = platforms.find_reboots(build_fleet_header(state), node, header.node)
         operation = state.get_unfinished_operation()
         if operation and operation.newer_release == header.node.release:
             recorder.submit(records.PlatformObserved(node, header.node.platform))
         _submit_reboot(recorder, node, reboot)
+
+
+def restore_postponement(recorder: Recorder, node: str, header: Header) -> None:
+    """Call it after the adoption. An upgrade that is later than `header` has consumed it."""
+    state = recorder.state
+    if not has_postponed_reboot(header) or node in state.postponed_hosts:
+        return
+    if header.fleet.releases.keys() >= state.source_releases.keys():
+        recorder.submit(records.RebootPostponed(node, True))
 
 
 def _submit_reboot(recorder: Recorder, node: str, reboot: records.RebootPending | None) -> None:

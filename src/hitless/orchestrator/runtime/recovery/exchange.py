@@ -8,7 +8,7 @@ import hashlib
 import itertools
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import NoReturn, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 from hitless.orchestrator.driver import BlockedError, Blocker, Driver
 from hitless.orchestrator.model import records
@@ -21,8 +21,15 @@ from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.orchestrator.runtime.recovery.adoption import recover_late_node
 from hitless.orchestrator.runtime.recovery.comparison import count_witnesses, is_unrecovered
-from hitless.protocol.headers import FleetHeader, Header, NodeHeader, Position
-from hitless.protocol.node_api import NodeApi, StaleEpochError, UnknownMethodError
+from hitless.protocol.headers import (
+    ExtendedHeader,
+    FleetHeader,
+    Header,
+    NodeHeader,
+    Position,
+    has_postponed_reboot,
+)
+from hitless.protocol.node_api import NodeApi, NodeRefusedError, StaleEpochError, UnknownMethodError
 from hitless.rpc.tasks import TaskSet, run_concurrently, wait_for_event
 
 T = TypeVar("T")
@@ -31,6 +38,12 @@ _LISTING_INTERVAL_S = 60.0  # For nodes that join, or that lose their header.
 _REREAD_COUNT = 64  # At each such listing: of the nodes with a cordon or reboot, and of the others.
 _SLOW_WITNESS_TIMEOUT_S = 1.0
 _log = logging.getLogger(__name__)
+
+
+class _Content(NamedTuple):
+    fleet: FleetHeader
+    node: NodeHeader
+    is_reboot_postponed: bool
 
 
 async def _call_isolated(function: Callable[[], Awaitable[T]], subject: str) -> T:
@@ -53,7 +66,7 @@ class HeaderExchange:
         self._nodes = nodes
         self._names: list[str] = []  # In the order in which they serve as witnesses.
         # By node, in the order of their reads. None if it has none of this fleet, or a save failed.
-        self._stored: dict[str, tuple[FleetHeader, NodeHeader] | None] = {}
+        self._stored: dict[str, _Content | None] = {}
         self._suspect_nodes: set[str] = set()  # Their disks may have changed since that read.
         self._locks = collections.defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._added_owners = collections.defaultdict[str, list[str | None]](list)  # In flight.
@@ -125,14 +138,23 @@ class HeaderExchange:
                 cordons = list_journaled_cordons(self._state, node)
             cordons = cordons.union(filter(None, self._added_owners.get(node, ())))
             fleet, own = self._get_fleet_header(), build_node_header(self._state, node, cordons)
+            is_postponed = node in self._state.postponed_hosts
+            content = _Content(fleet, own, is_postponed and not self._state.is_format_limited())
             stored = self._stored[node]
-            if stored and stored[1] == own and (stored[0] == fleet or not is_whole):
+            if stored and content == (stored if is_whole else stored._replace(fleet=fleet)):
                 return
             position = Position(self._state.recovery.epoch, self._recorder.required_sequence)
             await self._recorder.commit(position.sequence)
             self._stored[node] = None
-            await self._nodes.save_header(node, Header(1, position, fleet, own))
-            self._stored[node] = (fleet, own)
+            await self._send_header(node, position, content)
+            self._stored[node] = content
+
+    async def _send_header(self, node: str, position: Position, content: _Content) -> None:
+        if content.is_reboot_postponed:
+            with contextlib.suppress(NodeRefusedError):  # By a node agent of 0.3.0.
+                await self._nodes.save_header(node, ExtendedHeader(2, position, *content))
+                return
+        await self._nodes.save_header(node, Header(1, position, content.fleet, content.node))
 
     @contextlib.asynccontextmanager
     async def track_cordon(self, node: str, added_owner: str | None) -> AsyncIterator[None]:
@@ -200,7 +222,11 @@ class HeaderExchange:
                     await recover_late_node(self._recorder, self._driver, node, header)
                 self._suspect_nodes.discard(node)
                 self._stored.pop(node, None)
-                self._stored[node] = (header.fleet, header.node) if header else None
+                self._stored[node] = (
+                    _Content(header.fleet, header.node, has_postponed_reboot(header))
+                    if header
+                    else None
+                )
         self._require_current_journal()
 
     def _require_current_journal(self) -> None:
@@ -285,6 +311,7 @@ class HeaderExchange:
             case (
                 records.MaintenanceEnded(node)
                 | records.RebootPending(node)
+                | records.RebootPostponed(node)
                 | records.ManualCommand("host cordon" | "host uncordon" | "host drain", node)
             ):
                 self._due_nodes.add(node)
@@ -321,7 +348,8 @@ class HeaderExchange:
         groups, names = collections.defaultdict[bool, list[str]](list), set(self._names)
         for node, stored in self._stored.items():
             if stored and node in names and node not in self._failed_nodes:
-                groups[bool(stored[1].cordons or stored[1].pending_reboot)].append(node)
+                has_reboot = stored.node.pending_reboot or stored.is_reboot_postponed
+                groups[bool(stored.node.cordons or has_reboot)].append(node)
         for nodes in groups.values():
             self._suspect_nodes.update(nodes[:_REREAD_COUNT])
 

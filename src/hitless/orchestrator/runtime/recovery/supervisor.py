@@ -249,9 +249,16 @@ class Recovery:
             comparison.check_releases(state, finding, operation, version.contracted, running)
         if state.is_restored:
             operations.check_version(finding.fleet, operation, version)
+            headers = {
+                node: header
+                for node, header in finding.headers.items()
+                if state.recovery.is_ahead(node, header.position)
+            }
             attempt = adoption.Adoption(self._environment, self._bundles, finding)
             if operation:
                 elapsed_s = asyncio.get_running_loop().time() - self._started_s
                 await attempt.adopt_operation(operation, version, elapsed_s)
             else:
                 await attempt.adopt_idle_fleet(version.contracted)
+            for node, header in sorted(headers.items()):
+                adoption.restore_postponement(self._recorder, node, header)
