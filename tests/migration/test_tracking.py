@@ -1,17 +1,22 @@
 """The written pages and the activity of a real process."""
 
+import asyncio
 import contextlib
 import os
 import random
 import subprocess
 import sys
+import threading
+from unittest import mock
 
 import pytest
 
+from hitless_cloud.services.hypervisor.migration.memory import monitor
 from hitless_cloud.services.hypervisor.migration.memory.activity import WINDOWS_S, ActivityMeter
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
 from hitless_cloud.services.hypervisor.migration.memory.tracking import SLICE_BYTES, WriteTracker
 from hitless_cloud.services.hypervisor.migration.memory.writer import MemoryWriter
+from tests.support.waiting import wait_until
 
 PAGE = 4096
 PROGRAM = """
@@ -76,6 +81,39 @@ def test_scan_of_every_other_page_is_complete_and_ascending(is_reserved):
         offsets = [address - pages.base_address for address in pages.boundaries]
         is_equal = offsets == list(range(0, size, PAGE))
         assert is_equal
+
+
+def test_mapping_that_the_guest_has_split_is_tracked():
+    with track_process(8 * MIB) as (_, tracker, run_statement):
+        address = "import ctypes, mmap; address = ctypes.addressof(ctypes.c_char.from_buffer(ram))"
+        run_statement(f"{address}; libc.madvise(address + {MIB}, {MIB}, mmap.MADV_DONTDUMP)")
+        run_statement(f"libc.library.mprotect(ctypes.c_long(address), {PAGE}, mmap.PROT_READ)")
+        for _ in range(2):
+            run_statement(f"ram[{MIB}] = ram[{3 * MIB}] = 1")
+            pages = tracker.scan(reset=True)
+        assert pages.has_offset(MIB) and pages.has_offset(3 * MIB) and pages.data_size == 2 * PAGE
+
+
+async def test_guest_is_measured_by_one_thread_at_a_time(monkeypatch):
+    measured, may_finish = [], threading.Event()
+
+    def measure_activity(meters, **_):
+        measured.extend(meters)
+        assert may_finish.wait(60)
+
+    monkeypatch.setattr(monitor, "measure_activity", measure_activity)
+    table, guest = mock.Mock(), mock.Mock()
+    table.context.membership.state.cap = 1
+    with contextlib.closing(monitor.ActivityMonitor(table)) as activity, track_process(MIB) as ram:
+        guest.memory = ram[0]
+        updates = [asyncio.create_task(activity.update_guests([guest])) for _ in range(2)]
+        await wait_until(lambda: measured)
+        assert not any(update.done() for update in updates)
+        may_finish.set()
+        await asyncio.gather(*updates)
+        assert len(measured) == 1
+        await activity.update_guests([guest])
+        assert len(measured) == 2
 
 
 def test_write_to_a_huge_page_marks_only_its_small_page():

@@ -4,10 +4,11 @@ import contextlib
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
-from hitless_cloud.linux import fork_canary
+from hitless_cloud.linux import fork_canary, process_tree
 from hitless_cloud.linux.fork_canary import ForkCanary
 from hitless_cloud.services.hypervisor.migration.memory.untracked import UntrackedWrites
 
@@ -100,6 +101,25 @@ def test_write_that_ends_between_two_scans_is_noticed_each_time(statement, expec
             assert find_cause_after("ram[:3] = b'old'") == ""
             assert expected_cause in find_cause_after(statement)
             find_cause_after("pass")
+
+
+@pytest.mark.parametrize("has_files", [True, False], ids=["CONFIG_PROC_CHILDREN", "without it"])
+def test_child_that_predates_the_watch_is_a_cause_while_it_lives(monkeypatch, has_files):
+    def read_other_files(path, *arguments, **keywords):
+        if path.name == "children":
+            raise FileNotFoundError(path)
+        return read_text(path, *arguments, **keywords)
+
+    read_text = Path.read_text
+    if not has_files:
+        monkeypatch.setattr(Path, "read_text", read_other_files)
+        monkeypatch.setattr(process_tree, "has_children_files", lambda: False)
+    start_child = (
+        "pipe = os.pipe(); os.fork() or (os.close(pipe[1]), os.read(pipe[0], 1), os._exit(0))"
+    )
+    with watch_process(start_child) as find_cause_after:
+        for _ in range(3):
+            assert "child process" in find_cause_after("pass")
 
 
 def test_thread_of_a_process_that_ignores_sigchld_is_no_child():

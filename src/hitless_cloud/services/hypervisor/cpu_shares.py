@@ -8,6 +8,7 @@ import contextlib
 import os
 
 from hitless_cloud.linux.cgroups import ControlGroup, compute_weight, find_own_group
+from hitless_cloud.linux.process_tree import list_children
 
 _NAME_PREFIX = "guest-"
 _PARENT_VARIABLE = "HITLESS_PARENT_GROUP"  # The path of the group that the hypervisor has left.
@@ -68,7 +69,5 @@ def ensure_guest_group(parent: ControlGroup, pid: int, nice: int) -> None:
 def _add_process_tree(group: ControlGroup, pid: int) -> None:
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         group.add_process(pid)  # First, so that its later children start in the group.
-        for thread_id in os.listdir(f"/proc/{pid}/task"):
-            with open(f"/proc/{pid}/task/{thread_id}/children") as file:
-                for child_pid in file.read().split():
-                    _add_process_tree(group, int(child_pid))
+        for child_pid in list_children(pid):
+            _add_process_tree(group, child_pid)

@@ -34,6 +34,7 @@ class ActivityMonitor:
         self._table = table
         self._executor = start_real_time_executor()
         self._meters: weakref.WeakKeyDictionary[Guest, ActivityMeter] = weakref.WeakKeyDictionary()
+        self._measurements: dict[Guest, asyncio.Future[float]] = {}  # Those in progress.
 
     def get_meter(self, guest: Guest) -> ActivityMeter:
         if guest not in self._meters:
@@ -58,7 +59,12 @@ class ActivityMonitor:
     async def update_guests(
         self, guests: Sequence[Guest], executor: Executor | None = None
     ) -> float:
-        """Measure `guests` now, and return the CPU time that this took."""
+        """Measure `guests` now, and return the CPU time that this took.
+
+        A meter serves one thread, so a measurement in progress takes the place of a new one.
+        """
+        shared = {self._measurements[guest] for guest in guests if guest in self._measurements}
+        guests = [guest for guest in guests if guest not in self._measurements]
         context, meters = self._table.context, list(map(self.get_meter, guests))
         has_deltas = context.membership.state.cap >= FRAMES_VERSION
 
@@ -67,7 +73,15 @@ class ActivityMonitor:
             measure_activity(meters, measures_deltas=has_deltas)
             return time.thread_time() - start_time
 
-        cpu_s = await asyncio.get_running_loop().run_in_executor(executor, measure_guests)
+        def end_measurement(_: object) -> None:
+            for guest in guests:
+                del self._measurements[guest]
+
+        measurement = asyncio.get_running_loop().run_in_executor(executor, measure_guests)
+        self._measurements |= dict.fromkeys(guests, measurement)
+        measurement.add_done_callback(end_measurement)
+        await asyncio.wait([measurement, *shared])  # A cancellation does not end the thread.
+        cpu_s = measurement.result()
         for guest, meter in zip(guests, meters, strict=True):
             if (activity := meter.activity) is not None:
                 if has_deltas:

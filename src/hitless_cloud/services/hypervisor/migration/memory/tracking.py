@@ -6,6 +6,7 @@ shows that it is still a hole, so untouched memory costs neither page tables nor
 
 import array
 import asyncio
+import collections
 import contextlib
 import os
 import threading
@@ -212,9 +213,16 @@ class WriteTracker:
         return self._address
 
     def _find_mapping(self) -> int:
+        """`madvise` or `mprotect` of a part of the mapping splits it into several lines."""
+        sizes: collections.Counter[int] = collections.Counter()  # By the address of offset 0.
+        writable_addresses = set()
         for line in Path(f"/proc/{self._pid}/maps").read_text(errors="replace").splitlines():
-            addresses, permissions, _, _, inode, *_ = line.split()
-            start, end = (int(address, 16) for address in addresses.split("-"))
-            if (int(inode), permissions, end - start) == (self._inode, "rw-s", self.size):
-                return start
+            addresses, permissions, offset, _, inode, *_ = line.split()
+            if int(inode) == self._inode and permissions[3] == "s":
+                start, end = (int(address, 16) for address in addresses.split("-"))
+                sizes[base_address := start - int(offset, 16)] += end - start
+                if permissions[1] == "w":
+                    writable_addresses.add(base_address)
+                if sizes[base_address] == self.size and base_address in writable_addresses:
+                    return base_address
         raise OSError(f"process {self._pid} has no shared mapping of its {self.size} bytes of RAM")

@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from hitless_cloud.linux.fork_canary import ForkCanary, check_page_flag
+from hitless_cloud.linux.process_tree import list_descendants
 from hitless_cloud.linux.syscall_counter import SyscallCounter
 
 _CHILD_FAULTS_INDEX = 8  # Of cminflt in /proc/PID/stat, after the command's name.
@@ -91,7 +92,7 @@ class UntrackedWrites:
 
     def _has_new_children(self) -> bool:
         # The children come first: one that is reaped meanwhile then adds to the fault count.
-        earlier_children, self._children = self._children, _list_descendants(self._pid)
+        earlier_children, self._children = self._children, list_descendants(self._pid)
         fields = Path(f"/proc/{self._pid}/stat").read_bytes().rpartition(b")")[2].split()
         earlier_count, self._child_fault_count = (
             self._child_fault_count,
@@ -128,14 +129,3 @@ def _open_remap_counter(pid: int, address: int, size: int) -> SyscallCounter | N
             raise
         _log.warning("cannot trace mremap in process %d: %s", pid, error)
         return None
-
-
-def _list_descendants(pid: int) -> set[int]:
-    children: set[int] = set()
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                children.update(
-                    map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
-                )
-    return children.union(*map(_list_descendants, children))
