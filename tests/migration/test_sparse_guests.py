@@ -39,3 +39,24 @@ async def test_untracked_write_to_a_hole_reaches_the_destination(preparation, wr
         outcome = await migration.finish()
         assert outcome.status == "switched", outcome
         assert await execute(spec, f"result = ram[{OFFSET}:{OFFSET + 3}].decode()") == "new"
+
+
+RECORD_RATE = """
+from hitless_cloud.services.hypervisor.migration.memory.precopy import Precopy
+copy_first_round = Precopy._copy_first_round
+async def record_rate(precopy):
+    await copy_first_round(precopy)
+    with open(MARKER + "-rate", "w") as file:
+        print(precopy.bytes_per_s, file=file)
+Precopy._copy_first_round = record_rate
+"""
+
+
+@pytest.mark.parametrize("zero_mib", [0, 256], ids=["untouched", "zero pages"])
+async def test_first_round_without_data_does_not_measure_the_link(zero_mib):
+    """The rate decides whether the guest's TCP queues fit a pause."""
+    options = {"memory_mib": 256, "link_mib_per_s": 1000, "release": 5}
+    async with run_scripted_guest((RECORD_RATE, ""), **options) as (cluster, spec):
+        assert await execute(spec, f"ram.write(bytes({zero_mib << 20}))") is None
+        await cluster.migrate(spec)
+        assert float((cluster.hosts[0].directory / "armed-rate").read_text()) > 900 << 20

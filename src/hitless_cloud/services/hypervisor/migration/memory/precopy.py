@@ -13,6 +13,7 @@ from hitless.placement.convergence import (
     MAX_ROUND_COUNT,
     SHRINK_RATIO,
     TARGET_FINAL_COPY_S,
+    compute_copy_rate,
 )
 from hitless.rpc.tasks import wait_for_event
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -239,6 +240,10 @@ class Precopy:
         bytes_per_s = max(timed_size, _MIN_WRITE_BYTES) / duration_s
         if timed_size >= _MIN_TIMED_ROUND_BYTES or bytes_per_s > self.bytes_per_s:
             self.bytes_per_s = bytes_per_s
+        if not self._round_count and sent_size < max(pages.data_size / 2, _MIN_TIMED_ROUND_BYTES):
+            # It has timed the omitted pages or the round trip. A later round may measure the link.
+            link_mib_per_s = self._admitted_bytes_per_s / MIB or math.inf
+            self.bytes_per_s = max(bytes_per_s, compute_copy_rate(link_mib_per_s) * MIB)
         self._round_count, self._round_size = self._round_count + 1, pages.data_size
         self._cached_round_count += options.cache_size > 0
         _log.debug(
