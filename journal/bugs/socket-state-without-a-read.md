@@ -18,6 +18,17 @@ Timing single migrations showed no difference beyond their noise. No test shows 
 
 **Tests.** The three `test_migration_waits_for_an_*urgent_byte*`.
 
+**After lost segments** that still missed a byte on a half-closed connection, which sends no window probe, and one between the first 64 KiB in flight and their end. Waiting for every such connection would let one dead peer block a drain.
+The kernel sends an ACK at the end of the peer's window if that precedes the data sent, and `TCP_REPAIR_WINDOW` sets that window, even to a negative size. So the pause now provokes one ACK for each 64 KiB in flight, and discards them.
+Each costs a forged segment and about twelve system calls, only on such connections. If the hypervisor dies in between, the connection's next retransmission should correct the window; that is by reading. Test: `test_lost_urgent_byte_stays_urgent`.
+
+## ECN
+`connect` skips its negotiation in repair mode, and `TCP_REPAIR_OPTIONS` has no code for it, so a copy neither sent ECT nor echoed a mark. A forged handshake was thought to be the only way.
+But a socket enables ECN when it sends a SYN that requests it, and a disconnection does not clear that. The destination now connects such a socket once to a closed loopback port, whose route requests ECN, before it restores it (`tcp_ecn.py`).
+
+**Cost.** A route in each incoming guest's namespace, before the copy; one system call for each connection at the source, and three for each that has ECN at the destination.
+The flag is the option `TCP_ECN` of a socket's state, from cap 6 on, since 0.3.0 refuses unknown options. Test: `test_connection_keeps_ecn`.
+
 ## `TCP_WINDOW_CLAMP`
 It was left out because the kernel changes it too. It now moves, whoever set it, for two more system calls a socket. An older destination does not get it, since it would then refuse every connection.
 Test: `test_window_clamps_move_with_a_longer_accept_queue`.
@@ -33,10 +44,6 @@ Test: `test_window_clamps_move_with_a_longer_accept_queue`.
 | Read `sk_reuseport_cb` in an eBPF iterator | The kernel permits that only to a program that declares a GPL-compatible licence. |
 | Deny the option with seccomp, or refuse every group | Breaks guests that never migrate and misses older ones, or stops ordinary servers. |
 
-**An urgent byte** is missed if it was sent beyond the first 64 KiB in flight, and each segment of the 64 KiB up to it was lost, since no probe then shows it. So is one on a half-closed connection
-that was lost or has MD5 keys. Waiting for every such connection would let one dead peer block a drain. `test_lost_urgent_byte_stays_urgent` shows both cases.
+**An urgent byte** is still missed, after lost segments, on a connection with MD5 keys that is half closed or has over 64 KiB in flight. It drops the forged segments.
 
-**ECN** is negotiated only in a handshake. `connect` skips that in repair mode, and `TCP_REPAIR_OPTIONS` has no code for it. The copy neither sends ECT nor echoes a mark;
-no data is lost. Restoring each connection through a forged handshake would keep it, but lengthens the pause, and was not built. Test: `test_connection_keeps_ecn`.
-
-Also not moved: a connection's `SO_INCOMING_CPU`, which the kernel overwrites; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.
+Also not moved: ECN below cap 6, on a closed or unaccepted connection, and AccECN; a connection's `SO_INCOMING_CPU`, which the kernel overwrites; `shutdown(SHUT_WR)` alone on a UDP socket; and the timestamps, TTL and other control messages of queued datagrams.

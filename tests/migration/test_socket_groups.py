@@ -513,18 +513,28 @@ async def test_migration_waits_for_a_child_process_that_has_its_own_socket():
         await check_migration_waits(cluster, spec, "os.write(101, bytes([10]))")
 
 
-@mark_known_issue("socket-state-without-a-read")
-async def test_connection_keeps_ecn(stack):
-    read_flag = "result = open_socket(102).getsockopt(6, socket.TCP_INFO, 8)[5] & 8"
-    async with run_scripted_guest() as (cluster, spec):
-        Path("/proc/sys/net/ipv4/tcp_ecn").write_text("1")  # Of the cluster's namespace.
+USE_WORKERS = """
+from hitless_cloud.services.hypervisor.migration.protocol import process
+from hitless_cloud.services.hypervisor.migration.sockets import workers
+process.MIN_SOCKET_COUNT = workers.MIN_SOCKET_COUNT = 1
+"""
+
+
+@pytest.mark.parametrize("patch", ["", USE_WORKERS], ids=["thread", "workers"])
+async def test_connection_keeps_ecn(stack, patch):
+    read_flag = "result = open_socket({}).getsockopt(6, socket.TCP_INFO, 8)[5] & 8"
+    async with run_scripted_guest((patch, patch), release=6) as (cluster, spec):
         assert await execute(spec, CREATE_LISTENER) is None
-        await connect_client(stack, spec)
-        assert await execute(spec, f"{ACCEPT.format(102)}; {read_flag}") == 8
-        assert (await cluster.migrate(spec)).status == "switched"
-        flag = await execute(spec, read_flag)
-        with expect_known_issue():
-            assert flag == 8
+        clients = {}
+        for descriptor, setting in ((102, "1"), (103, "0")):
+            Path("/proc/sys/net/ipv4/tcp_ecn").write_text(setting)  # Of the cluster's namespace.
+            clients[descriptor] = await connect_client(stack, spec)
+            assert await execute(spec, ACCEPT.format(descriptor)) is None
+        for _ in range(2):
+            assert (await cluster.migrate(spec)).status == "switched"
+            assert [await execute(spec, read_flag.format(number)) for number in clients] == [8, 0]
+            assert await execute(spec, "os.write(102, b'!')") is None
+            assert await asyncio.to_thread(clients[102].recv, 1) == b"!"
 
 
 def open_initial_windows(cluster, spec):
@@ -544,7 +554,6 @@ s.sendall(bytes({size})); s.send(b"!", socket.MSG_OOB); s.send(b"after")
 """
 
 
-@mark_known_issue("socket-state-without-a-read", strict=False)  # A retransmission can show it.
 @pytest.mark.parametrize(
     ("size", "statement"),
     [(6, "s.shutdown(socket.SHUT_WR)"), (100_000, "")],
@@ -566,5 +575,4 @@ async def test_lost_urgent_byte_stays_urgent(stack, size, statement):
         finishing = asyncio.create_task(migration.finish())
         content = await asyncio.to_thread(stack.enter_context(client.makefile("rb")).read, size + 5)
         await finishing
-        with expect_known_issue():
-            assert content[size:] == b"after"
+        assert content[size:] == b"after"

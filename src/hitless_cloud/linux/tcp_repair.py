@@ -28,6 +28,7 @@ _TCP_TIMESTAMP = 24
 _TCP_REPAIR_WINDOW = 29
 _TCP_INQ = 36
 TCP_URG = 0x20  # With an urgent pointer of 0, Linux marks the segment's first byte.
+MIN_ACK_DISTANCE = 1 << 14  # The largest unit of a scaled window.
 _FORCED_REUSE = 2  # SO_REUSEADDR in repair mode.
 _REPAIR_ON, _REPAIR_OFF_WITH_PROBE, _REPAIR_OFF_WITHOUT_PROBE = 1, 0, -1
 _NO_QUEUE, _RECEIVE_QUEUE, _SEND_QUEUE = range(3)
@@ -200,6 +201,29 @@ def send_window_probe(connection: socket.socket) -> None:
     """Send an empty segment that precedes the unacknowledged data, if the state is ESTABLISHED."""
     with _enter_repair_mode(connection, exit_mode=_REPAIR_OFF_WITH_PROBE):
         pass
+
+
+@contextlib.contextmanager
+def override_ack_sequence(connection: socket.socket, offset: int) -> Iterator[None]:
+    """Make the block's ACKs begin `offset` bytes after the first unacknowledged one.
+
+    The kernel sends them at the end of the peer's window, if that is at least `MIN_ACK_DISTANCE`
+    before the unsent data. `offset` may be negative. The ACKs must not reach the peer.
+    """
+
+    def replace_send_window(size: int, max_size: int) -> tuple[int, int]:
+        option = connection.getsockopt(socket.SOL_TCP, _TCP_REPAIR_WINDOW, _WINDOW.size)
+        update_sequence, old_size, old_max_size, *receive_fields = _WINDOW.unpack(option)
+        option = _WINDOW.pack(update_sequence, size, max(size, max_size), *receive_fields)
+        connection.setsockopt(socket.SOL_TCP, _TCP_REPAIR_WINDOW, option)
+        return old_size, old_max_size
+
+    with _enter_repair_mode(connection):
+        original = replace_send_window(offset % 2**32, 0)
+        try:
+            yield
+        finally:
+            replace_send_window(*original)
 
 
 def set_initial_sequence(connection: socket.socket, sequence: int, local: Address) -> None:

@@ -43,6 +43,7 @@ from hitless_cloud.linux.tcp_repair import Connection, UrgentMark
 RELEASE_4_PROTOCOL = "hitless-migration-export-size/1"
 PAGES_PROTOCOL = "hitless-migration-pages/1"
 FRAMES_VERSION = 5
+ECN_VERSION = 6  # An earlier destination would refuse `socket_options.ECN`.
 KEY_SIZE = 32
 AbortReason = Literal["not_converging", "not_migratable", "cancelled", "failed"]
 

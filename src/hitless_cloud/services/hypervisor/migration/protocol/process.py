@@ -16,6 +16,7 @@ from hitless.placement.convergence import (
     predict_precopy,
 )
 from hitless.protocol.guest import INCOMING_VARIABLE
+from hitless_cloud.linux import tcp_ecn
 from hitless_cloud.linux.sparse_files import get_resident_size
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
@@ -36,6 +37,7 @@ from hitless_cloud.services.hypervisor.migration.memory.sizing import (
 from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
 from hitless_cloud.services.hypervisor.migration.protocol import parking
 from hitless_cloud.services.hypervisor.migration.protocol.messages import (
+    ECN_VERSION,
     FRAMES_VERSION,
     Checkpoint,
     ExpectSockets,
@@ -64,6 +66,7 @@ from hitless_cloud.services.retry import repeat_forever
 
 TRANSFERABLE_TIMEOUT_S = 15.0
 _ATTEMPT_INTERVAL_S = 0.1
+_RUN_TO_PAUSE_RATIO = 3  # Between attempts, so that the guest keeps over half of its time.
 _DELIVERY_TIMEOUT_S = 0.05  # How long the other copies yield to the decision and held packets.
 _INCOMING_TIMEOUT_S = 5.0
 _MAX_SYNC_WITHOUT_ROUND_S = 0.005  # The guest keeps writing during the sync.
@@ -155,12 +158,13 @@ class ProcessMethod:
             if time.monotonic() > deadline:
                 detail = f"no switchover in {TRANSFERABLE_TIMEOUT_S:g} s: {retry_reason}"
                 raise MigrationError(retry_reason.reason, detail)
-            await asyncio.sleep(_ATTEMPT_INTERVAL_S)
             await precopy.converge(max_ratio)
 
     async def receive_guest(self, stream: Stream, guest: Guest) -> None:
         async with asyncio.timeout(_INCOMING_TIMEOUT_S):
             await parking.park_guest(guest)  # It has started, so that takes no time in the pause.
+        if stream.version >= ECN_VERSION:
+            await stream.run(lambda: tcp_ecn.add_requesting_route(guest.network_namespace))
         with contextlib.closing(self._create_workers(guest)) as workers:
             receive_state = functools.partial(_receive_state, stream, guest, workers)
             while (announcement := await stream.run(receive_state)) is not None:
@@ -260,7 +264,7 @@ class ProcessMethod:
         workers: SocketWorkers,
         max_throttle_ratio: float,
     ) -> sockets.NotTransferableError | None:
-        """Return None once the guest has departed, or the reason to try again."""
+        """Return None once the guest has departed, or the reason to try again after a delay."""
         switchover = Switchover(
             self._table,
             source.guest,
@@ -272,6 +276,7 @@ class ProcessMethod:
             fragments,
             workers,
         )
+        retry_reason = None
         try:
             if await switchover.settle():
                 await precopy.converge(max_throttle_ratio)
@@ -284,13 +289,15 @@ class ProcessMethod:
                     await source.decide(stream, packets, switchover.pause_start_time)
                     await source.forwarder.wait_until_delivered(_DELIVERY_TIMEOUT_S)
         except sockets.NotTransferableError as error:
-            return error.with_traceback(None)
+            retry_reason = error.with_traceback(None)
         except BaseException as error:
             await finish_despite_cancellation(source.revoke_checkpoint(error))
             raise
         finally:
             await finish_despite_cancellation(switchover.close())
-        return None
+        if retry_reason is not None:
+            await asyncio.sleep(max(_ATTEMPT_INTERVAL_S, _RUN_TO_PAUSE_RATIO * switchover.pause_s))
+        return retry_reason
 
 
 def _start_tracking(tracker: WriteTracker) -> None:

@@ -7,7 +7,7 @@ import signal
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 
-from hitless_cloud.linux import tcp_diag
+from hitless_cloud.linux import tcp_diag, tcp_ecn
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.guests import GuestTable
 from hitless_cloud.services.hypervisor.migration.memory.precopy import (
@@ -17,7 +17,11 @@ from hitless_cloud.services.hypervisor.migration.memory.precopy import (
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB
 from hitless_cloud.services.hypervisor.migration.memory.tracking import WriteTracker
 from hitless_cloud.services.hypervisor.migration.protocol.detached import run_detached
-from hitless_cloud.services.hypervisor.migration.protocol.messages import Checkpoint, SocketState
+from hitless_cloud.services.hypervisor.migration.protocol.messages import (
+    ECN_VERSION,
+    Checkpoint,
+    SocketState,
+)
 from hitless_cloud.services.hypervisor.migration.protocol.parking import (
     park_after_volume_requests,
     resume_guest,
@@ -94,6 +98,7 @@ class Switchover:
         workers: SocketWorkers,
     ):
         self.pause_start_time = 0.0
+        self.pause_s = 0.0  # Set once the guest has resumed.
         self._guest = guest
         self._tracker = tracker
         self._stream = stream
@@ -107,6 +112,9 @@ class Switchover:
         self._earlier_keys: frozenset[object] = frozenset()  # Unaccepted when `settle` began.
         # Those whose fragments were lost stay for 30 s.
         self._stale_packet_count = count_incomplete_packets(guest)
+        self._includes_ecn = stream.version >= ECN_VERSION and tcp_ecn.is_classic_only(
+            guest.network_namespace
+        )
         self._enlarged_keys: set[object] = set()
         self._inodes: dict[int, int] = {}  # By descriptor, once the guest is parked.
         self._states_without_descriptor: list[SocketState] = []
@@ -174,6 +182,7 @@ class Switchover:
             guest.volume.release()
             self._interceptor.start()
             resume_guest(guest)
+            self.pause_s = self.pause_start_time and time.monotonic() - self.pause_start_time
         await self._orphans.close()
         if is_staying:
             self._interceptor.stop()
@@ -285,10 +294,18 @@ class Switchover:
         pages = self._tracker.scan(reset=False)
         self._check_size(pages.data_size)
         with self._precopy.send_last_round(pages):
-            batches = self._workers.read_connections(self._inodes, deadline)
+            batches = self._workers.read_connections(
+                self._inodes, deadline, includes_ecn=self._includes_ecn
+            )
             moved = {descriptor for batch in batches for descriptor in batch.descriptors}
             inodes = {key: inode for key, inode in self._inodes.items() if key not in moved}
-            states = sockets.read_sockets(self._guest, inodes, self._orphans.replacements, deadline)
+            states = sockets.read_sockets(
+                self._guest,
+                inodes,
+                self._orphans.replacements,
+                deadline,
+                includes_ecn=self._includes_ecn,
+            )
         states += self._states_without_descriptor
         before_checkpoint()
         self._stream.call(Checkpoint(states, tuple(batch.content for batch in batches)))

@@ -10,7 +10,6 @@ import socket
 import stat
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from pathlib import Path
 from typing import Literal
 
 from hitless.protocol.guest import (
@@ -19,9 +18,10 @@ from hitless.protocol.guest import (
     ControlKind,
     encode_control,
 )
-from hitless_cloud.linux import libc, packets, socket_control, tcp_diag, tcp_repair
+from hitless_cloud.linux import libc, packets, socket_control, tcp_diag, tcp_ecn, tcp_repair
 from hitless_cloud.linux.namespaces import enter_network_namespace
 from hitless_cloud.linux.packets import Address
+from hitless_cloud.linux.process_tree import list_descendants
 from hitless_cloud.linux.socket_control import SO_BUF_LOCK, SO_PEEK_OFF, SO_RCVBUFFORCE
 from hitless_cloud.linux.tcp_repair import Connection, TcpState
 from hitless_cloud.services.hypervisor.guest import Guest
@@ -102,6 +102,8 @@ def read_sockets(
     inodes: Mapping[int, int],
     orphans: Sequence[socket.socket],
     deadline: float,
+    *,
+    includes_ecn: bool = False,
 ) -> list[SocketState]:
     """Return `orphans`, then the sockets of a parked guest by ascending descriptor.
 
@@ -117,7 +119,8 @@ def read_sockets(
         if (original := states_by_inode.get(inode)) is not None:
             states.append(_describe_duplicate(descriptor, original))
         else:
-            states.append(read_socket(descriptor, get_protocol(descriptor, connection), connection))
+            protocol = get_protocol(descriptor, connection)
+            states.append(read_socket(descriptor, protocol, connection, includes_ecn=includes_ecn))
             states_by_inode[inode] = states[-1]
     _check_descendants(guest)
     check_local_connections(states, guest.spec.address)
@@ -126,23 +129,13 @@ def read_sockets(
 
 def _check_descendants(guest: Guest) -> None:
     """Only the sockets of the guest's first process move."""
-    if not (pids := _list_children(guest.pid)):
+    if not (pids := list_descendants(guest.pid)):
         return
     shared_links = set(_read_socket_links(guest.pid).values())
-    while pids:
+    for pid in pids:
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
-            pid = pids.pop()
-            pids += _list_children(pid)
             if not shared_links.issuperset(_read_socket_links(pid).values()):
                 raise NotTransferableError("a child process of the guest has its own sockets")
-
-
-def _list_children(pid: int) -> list[int]:
-    children: list[int] = []
-    for thread in os.listdir(f"/proc/{pid}/task"):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has exited.
-            children += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
-    return children
 
 
 def _describe_local_orphans(states: Sequence[SocketState], guest_address: str) -> list[SocketState]:
@@ -505,7 +498,11 @@ def read_peer(connection: socket.socket) -> Address | None:
 
 
 def read_socket(
-    descriptor: int | None, protocol: Literal["tcp", "udp"], connection: socket.socket
+    descriptor: int | None,
+    protocol: Literal["tcp", "udp"],
+    connection: socket.socket,
+    *,
+    includes_ecn: bool = False,
 ) -> SocketState:
     peer, events = read_peer(connection), socket_control.poll_events(connection)
     state = tcp_repair.get_state(connection) if protocol == "tcp" else None
@@ -521,6 +518,8 @@ def read_socket(
         queue, error_code = _read_datagrams(connection)
     elif peer is not None and not connecting:
         repair_state, details = _read_connection(connection)
+        if includes_ecn and state is not TcpState.CLOSE and tcp_ecn.has_ecn(connection):
+            options[socket_options.ECN] = b""
     if events & select.POLLRDHUP and (repair_state is None or repair_state.peer_ending == "none"):
         is_complete = protocol == "udp" and events & select.POLLHUP
         direction = socket.SHUT_RDWR if is_complete else socket.SHUT_RD

@@ -159,7 +159,8 @@ _HANDSHAKE_OPTIONS = (
 )
 _TIMESTAMPING_ID_FLAG = 1 << 7  # Numbers the packets with a counter that cannot be read.
 _FILTER, _MD5_KEYS, _MEMBERSHIPS = "SO_ATTACH_FILTER", "TCP_MD5SIG", "IP_ADD_MEMBERSHIP"
-_KNOWN_NAMES = {*_OPTIONS, *_FINAL_OPTIONS, _FILTER, _MD5_KEYS, _MEMBERSHIPS}
+ECN = "TCP_ECN"  # Without a value, and from ECN_VERSION on. See `tcp_ecn.py`.
+_KNOWN_NAMES = {*_OPTIONS, *_FINAL_OPTIONS, _FILTER, _MD5_KEYS, _MEMBERSHIPS, ECN}
 _ALWAYS_READ = {*_UNSUPPORTED_OPTIONS, "TCP_FASTOPEN_KEY"}  # Some refuse their empty default.
 _Default = tuple[str, int, int, bytes]  # Name, level, number, value.
 _defaults: dict[tuple[str, bool], list[_Default]] = {}  # By the arguments of `_get_defaults`.

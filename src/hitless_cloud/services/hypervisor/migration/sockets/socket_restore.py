@@ -9,7 +9,7 @@ import socket
 import struct
 from collections.abc import Callable, Sequence
 
-from hitless_cloud.linux import packets, socket_control, tcp_repair
+from hitless_cloud.linux import packets, socket_control, tcp_ecn, tcp_repair
 from hitless_cloud.linux.socket_control import SO_BUF_LOCK, SO_RCVBUFFORCE, SO_SNDBUFFORCE
 from hitless_cloud.services.hypervisor.migration.protocol.messages import SocketState
 from hitless_cloud.services.hypervisor.migration.sockets import datagrams, socket_options
@@ -88,6 +88,8 @@ class _Restorer:
     def begin_restore(self, connection: socket.socket, state: SocketState) -> None:
         if unknown := socket_options.list_unknown_names(state.options):
             raise OSError(f"the socket {state.local} has the unknown options {sorted(unknown)}")
+        if socket_options.ECN in state.options:
+            tcp_ecn.enable_ecn(connection)
         send_size, receive_size = state.buffer_sizes
         # The queues can exceed the buffer sizes, and take more memory in another layout.
         receive_size = max(2 * receive_size, datagrams.estimate_queue_size(state.datagrams))

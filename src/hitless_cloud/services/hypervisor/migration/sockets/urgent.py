@@ -1,7 +1,8 @@
 """Finds an urgent byte that its peer has not acknowledged. A checkpoint would make it ordinary.
 
 No socket option shows the send side's urgent pointer. A segment has the flag URG if it begins
-before that byte, and either within 64 KiB of it or of the unsent data.
+before that byte, and either within 64 KiB of it or of the unsent data. So the connection is made
+to send an empty segment for each 64 KiB in flight.
 """
 
 import contextlib
@@ -11,7 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from hitless_cloud.linux import libc, packets, socket_control, tcp_repair
 from hitless_cloud.linux.packets import Segment
 from hitless_cloud.linux.tcp_diag import TableEntry
-from hitless_cloud.linux.tcp_repair import TCP_URG, TcpState
+from hitless_cloud.linux.tcp_repair import MIN_ACK_DISTANCE, TCP_URG, TcpState
 from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.sockets import checkpoint as sockets
 from hitless_cloud.services.hypervisor.migration.sockets.interception import Interceptor
@@ -62,7 +63,8 @@ def check_urgent_data(
             open_socket(entry) as connection,
             _capture_segments(guest, interceptor, entry, connection) as (inject, list_segments),
         ):
-            if _has_urgent_byte(entry, connection, inject, list_segments):
+            is_local = is_local_host(entry.peer[0], guest.spec.address)
+            if _has_urgent_byte(entry, connection, inject, list_segments, is_local=is_local):
                 raise _build_error(entry.local[1])
 
 
@@ -83,17 +85,30 @@ def _needs_own_capture(guest: Guest, entry: TableEntry, connection: socket.socke
 
 
 def _has_urgent_byte(
-    entry: TableEntry, connection: socket.socket, inject: _Inject, list_segments: _ListSegments
+    entry: TableEntry,
+    connection: socket.socket,
+    inject: _Inject,
+    list_segments: _ListSegments,
+    *,
+    is_local: bool,
 ) -> bool:
-    tcp_repair.send_window_probe(connection)  # It begins before the data in flight.
-    segments = list_segments()
-    if not segments or tcp_repair.get_in_flight_size(connection) >= _MAX_URGENT_OFFSET:
-        for sequence in (0, 1 << 31):  # One is outside the window. Its ACK follows that data.
+    def provoke_ack() -> list[Segment]:
+        for sequence in (0, 1 << 31):  # One is outside the window.
             fields = (sequence, 0, packets.TCP_ACK, 0xFFFF, b"\0")
             inject(packets.build_tcp_segment(entry.peer, entry.local, *fields))
             if replies := list_segments():
-                segments += replies
-                break
+                return replies
+        return []
+
+    tcp_repair.send_window_probe(connection)  # It begins before the data in flight.
+    segments, size = list_segments(), tcp_repair.get_in_flight_size(connection)
+    if not segments or size >= _MAX_URGENT_OFFSET:
+        if is_local or not size:  # A local peer has received all data in flight.
+            segments += provoke_ack()  # It follows that data.
+        else:
+            for offset in (*range(0, size, _MAX_URGENT_OFFSET), size):
+                with tcp_repair.override_ack_sequence(connection, offset - MIN_ACK_DISTANCE):
+                    segments += provoke_ack()
     return any(segment.flags & TCP_URG for segment in segments)
 
 

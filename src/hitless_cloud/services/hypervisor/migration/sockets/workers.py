@@ -111,7 +111,9 @@ class SocketWorkers:
         parts = self._call_all(_list_inodes, [(pid, share) for share in shares])
         return {descriptor: inode for part in parts for descriptor, inode in part.items()}
 
-    def read_connections(self, inodes: Mapping[int, int], deadline: float) -> list[Batch]:
+    def read_connections(
+        self, inodes: Mapping[int, int], deadline: float, *, includes_ecn: bool = False
+    ) -> list[Batch]:
         """Return the plain connections among the `inodes` of a parked guest."""
         if not self._processes:
             return []
@@ -123,7 +125,7 @@ class SocketWorkers:
             with open(output, "wb") as file:
                 fcntl.fcntl(file, fcntl.F_SETPIPE_SZ, unshared.itemsize * len(unshared))
                 file.write(unshared)
-            arguments = (guest.pidfd, guest.spec.address, queue, deadline)
+            arguments = (guest.pidfd, guest.spec.address, queue, deadline, includes_ecn)
             results = self._call_all(_read_connections, itertools.repeat(arguments))
         except OSError:
             sockets.cancel_reading(guest)  # A worker may have died.
@@ -199,19 +201,24 @@ def _is_plain(state: SocketState, guest_address: str) -> bool:
 
 
 def _read_connections(
-    endpoint: PageEndpoint, pidfd: int, address: str, queue: int, deadline: float
+    endpoint: PageEndpoint,
+    pidfd: int,
+    address: str,
+    queue: int,
+    deadline: float,
+    includes_ecn: bool,
 ) -> list[Batch]:
     """Take batches from the pipe `queue` until its end, or until `deadline`."""
     pidfd, queue, batches = endpoint.copy_descriptor(pidfd), endpoint.copy_descriptor(queue), []
     try:
         while time.monotonic() <= deadline and (content := os.read(queue, 4 * _BATCH_LENGTH)):
-            batches.append(_read_batch(pidfd, address, array.array("i", content)))
+            batches.append(_read_batch(pidfd, address, array.array("i", content), includes_ecn))
     finally:
         close_descriptors([pidfd, queue])
     return batches
 
 
-def _read_batch(pidfd: int, address: str, descriptors: Sequence[int]) -> Batch:
+def _read_batch(pidfd: int, address: str, descriptors: Sequence[int], includes_ecn: bool) -> Batch:
     """Omit each socket that is not plain or cannot move."""
     states = []
     for descriptor in descriptors:
@@ -220,7 +227,9 @@ def _read_batch(pidfd: int, address: str, descriptors: Sequence[int]) -> Batch:
             contextlib.suppress(MigrationError, sockets.NotTransferableError),
         ):
             if sockets.get_protocol(descriptor, connection) == "tcp":
-                state = sockets.read_socket(descriptor, "tcp", connection)
+                state = sockets.read_socket(
+                    descriptor, "tcp", connection, includes_ecn=includes_ecn
+                )
                 if _is_plain(state, address):
                     states.append(state)
     return Batch([state.descriptor or 0 for state in states], msgspec.msgpack.encode(states))
