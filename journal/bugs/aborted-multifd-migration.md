@@ -25,3 +25,4 @@ until QEMU reports the end. QEMU gets a copy of the listener and of the hypervis
 **What remains.** A hypervisor that dies between its `accept` and the `sendmsg` that follows resets that one channel. That is at the start of the first pass, where neither cause above applies unless the whole RAM fits the sockets' buffers.
 
 **Tests.** `test_qemu_aborts.py`. Without the fix, its short form failed on both versions: 7.2 with the assertion above, and 10.0 with a guest that no longer answered.
+With it, the long form passed with at least 200 aborts on each version, 414 in all, at a load average of 60 to 100 on 32 cores.

@@ -13,4 +13,5 @@ Counting each `madvise` as a write to all RAM was rejected: it needs the tracepo
 **Cost.** The second scan, on each kernel without that fix. This includes 6.9 to 6.13, which free no tables: a probe that depended on the freeing could miss it.
 
 **Tests.** `test_stale_memory.py` runs on the real kernel, and with scans that omit every page without an entry. Its property test mixes stores, `MADV_DONTNEED`, `MADV_REMOVE`, punched holes and repeated switchovers, and compares every byte.
+On Debian's 6.18.15, under emulation, its five cases for the real kernel failed before the fix and passed with it.
 `test_memory_that_is_freed_while_its_copy_idles_arrives_unchanged` does so for a copy ahead.

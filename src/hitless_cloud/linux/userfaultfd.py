@@ -74,7 +74,7 @@ class PageScanner:
         boundaries = self._scan_pages(start, end, _WRITTEN_MASKS, reset=reset)
         if reports_absent_page_tables():
             return boundaries
-        return _unite_ranges(boundaries, self._scan_pages(start, end, _NO_ENTRY_MASKS, reset=reset))
+        return unite_ranges(boundaries, self._scan_pages(start, end, _NO_ENTRY_MASKS, reset=reset))
 
     def _scan_pages(
         self, start: int, end: int, masks: tuple[int, int, int, int], *, reset: bool
@@ -109,7 +109,7 @@ def reports_absent_page_tables() -> bool:
         return list(scanner._scan_pages(start, end, _WRITTEN_MASKS, reset=False)) == [start, end]
 
 
-def _unite_ranges(first: "array.array[int]", second: "array.array[int]") -> "array.array[int]":
+def unite_ranges(first: "array.array[int]", second: "array.array[int]") -> "array.array[int]":
     """The arguments and the result hold the start and end of each range, ascending."""
     if not first or not second:
         return first or second

@@ -35,6 +35,7 @@ class Volume:
             spec.guest_id, spec.volume, poller, store, self._complete, self.size_path
         )
         self.max_write_bytes = COMPATIBLE_MAX_WRITE_BYTES  # Fixed by the mount's first request.
+        self.read_count = 0  # Of the requests that this process has received.
         self._address = spec.address
         self._descriptor = descriptor
         self._poller = poller
@@ -123,6 +124,7 @@ class Volume:
         if length <= 0:
             self._reply(unique, error=errno.ENOSPC if opcode == fuse.WRITE else 0)
         elif opcode == fuse.READ:
+            self.read_count += 1
             self.client.submit(unique, nbd_protocol.READ, offset, length, b"")
         else:
             start = fuse.TRANSFER_REQUEST.size

@@ -6,7 +6,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 
 from hitless.placement.convergence import (
     MAX_FINAL_COPY_S,
@@ -33,7 +33,11 @@ from hitless_cloud.services.hypervisor.migration.protocol.parking import (
     Throttle,
     wait_for_volume_requests,
 )
-from hitless_cloud.services.hypervisor.migration.protocol.stream import Stream, gather_or_cancel
+from hitless_cloud.services.hypervisor.migration.protocol.stream import (
+    Stream,
+    finish_despite_cancellation,
+    gather_or_cancel,
+)
 
 MAX_PREDICTED_PAUSE_S = 0.2  # For the last scan, the last round and the TCP queues.
 _LAST_RESORT_RATIO = 0.9  # Of that limit, which is checked again just before the pause.
@@ -50,6 +54,7 @@ _MIN_WRITE_BYTES, _MAX_WRITE_BYTES = 64 << 10, 256 << 10
 _SMALL_BATCH_BYTES = 256 << 10
 _MIN_TIMED_ROUND_BYTES = 512 << 10  # A smaller round measures the round trip, not the bandwidth.
 _PROGRESS_INTERVAL_S = 0.25
+_SLOW_VOLUME_INTERVAL_S = 0.05  # Between the rounds that are copied while a guest cannot park.
 # It doubles with each round, since a guest that rewrites its working set makes them all alike.
 _MIN_IDLE_INTERVAL_S, _MAX_IDLE_INTERVAL_S = 5.0, 60.0
 _MAX_IDLE_DUTY_RATIO = 0.05  # The share of the time in which a held copy scans or sends.
@@ -131,6 +136,11 @@ class Precopy:
             start_time = time.monotonic()
             await self._copy_round(await self._scan_for_round())
             round_s = time.monotonic() - start_time
+
+    async def copy_until_parked(self, parking: Awaitable[None]) -> None:
+        """Await the final `parking`. A round in progress at its end lengthens the pause."""
+        for pages in await self._copy_during(parking, MAX_FINAL_COPY_S):
+            self._tracker.repeat_pages(pages)
 
     @contextlib.contextmanager
     def send_last_round(self, pages: PageSet) -> Iterator[None]:
@@ -227,13 +237,14 @@ class Precopy:
 
     async def _copy_round(self, pages: PageSet) -> None:
         # A volume read that began before the reset fills its pages without a page fault.
-        await wait_for_volume_requests(self._guest)
+        waiting = wait_for_volume_requests(self._guest)
+        if self._round_count:
+            for unconfirmed_pages in await self._copy_during(waiting, math.inf):
+                await self._send_pages(unconfirmed_pages, self._choose_options())
+        else:
+            await waiting
         options, start_time, start_size = self._choose_options(), time.monotonic(), self.copied_size
-        with self.throttle.apply():
-            await gather_or_cancel(
-                stream.run(functools.partial(self._send_round, stream, pages, options))
-                for stream in self._sent_sizes
-            )
+        await self._send_pages(pages, options)
         duration_s, sent_size = time.monotonic() - start_time, self.copied_size - start_size
         # The first round omits zero pages, which says nothing about the pages that are written.
         timed_size = pages.data_size if self._round_count else sent_size
@@ -251,6 +262,48 @@ class Precopy:
             *(self._round_count, self._guest.spec.guest_id, pages.data_size / MIB, sent_size / MIB),
             *(self._scan_s * 1000, duration_s * 1000),
         )
+
+    async def _copy_during(self, parking: Awaitable[None], max_round_s: float) -> list[PageSet]:
+        """Copy the guest's writes while `parking` waits for a slow volume. Return what to repeat.
+
+        A volume read marks its pages as written before its request arrives, and fills them without
+        a mark. So a round is valid if the last read had arrived before the preceding scan.
+        """
+        volume = self._guest.volume
+        rounds: list[tuple[PageSet, int | None]] = []  # With `read_count` before that scan.
+        earlier_count: int | None = None
+
+        async def count_reads_at_park() -> int:
+            await parking
+            return volume.read_count
+
+        task = asyncio.create_task(count_reads_at_park())
+        try:
+            while not (await asyncio.wait([task], timeout=_SLOW_VOLUME_INTERVAL_S))[0]:
+                if not volume.client.pending_bytes:
+                    continue
+                read_count, pages = volume.read_count, await self._scan_for_round()
+                if task.done() or self.predict_pause_s(pages.data_size) > max_round_s:
+                    self._tracker.repeat_pages(pages)  # The guest may have begun another read.
+                    break
+                rounds.append((pages, earlier_count))
+                earlier_count = read_count
+                await self._send_pages(pages, self._choose_options())
+            final_count = await task
+        except BaseException:
+            task.cancel()
+            for pages, _ in rounds:
+                self._tracker.repeat_pages(pages)
+            await finish_despite_cancellation(asyncio.gather(task, return_exceptions=True))
+            raise
+        return [pages for pages, count in rounds if count != final_count]
+
+    async def _send_pages(self, pages: PageSet, options: RoundOptions) -> None:
+        with self.throttle.apply():
+            await gather_or_cancel(
+                stream.run(functools.partial(self._send_round, stream, pages, options))
+                for stream in self._sent_sizes
+            )
 
     def _send_round(self, stream: Stream, pages: PageSet, options: RoundOptions) -> None:
         if self._processes:

@@ -52,6 +52,7 @@ class WriteTracker:
         # Untracked slices that a scan has returned. A copy may have their data, even if the guest
         # has since made them holes again.
         self._new_slices: set[int] = set()
+        self._repeated_pages: collections.deque[PageSet] = collections.deque()
         self._lock = threading.RLock()
         self._untracked: UntrackedWrites | None = None
 
@@ -67,6 +68,10 @@ class WriteTracker:
         if untracked is not None:
             loop = asyncio.get_running_loop()
             loop.call_later(_WATCH_LINGER_S, loop.run_in_executor, None, untracked.close)
+
+    def repeat_pages(self, pages: PageSet) -> None:
+        """Make scans return `pages` again, up to the next reset. This does not block."""
+        self._repeated_pages.append(pages)
 
     @contextlib.contextmanager
     def open_memory(self) -> Iterator[int]:
@@ -93,6 +98,12 @@ class WriteTracker:
                 data_size += min(growth_size, len(new_slices) * SLICE_BYTES)
                 parts += map(self._get_slice_boundaries, new_slices)
                 parts.sort(key=lambda part: part[0])
+            boundaries = array.array("Q", b"".join(parts))
+            for pages in list(self._repeated_pages):
+                boundaries = userfaultfd.unite_ranges(boundaries, pages.boundaries)
+                data_size += pages.data_size
+                if reset:
+                    self._repeated_pages.popleft()
             if reset:
                 self._track_slices(new_slices)
                 self._new_slices.clear()
@@ -102,7 +113,7 @@ class WriteTracker:
                 self.untracked_cause = self._untracked.find_cause(reset=reset)
                 if self.untracked_cause:
                     return self._list_pages(sorted({*self.tracked_slices, *new_slices}))
-            return PageSet(array.array("Q", b"".join(parts)), address, data_size)
+            return PageSet(boundaries, address, data_size)
 
     def list_tracked_pages(self) -> PageSet:
         """Return pages that include all data as of the last reset."""

@@ -151,11 +151,7 @@ class Switchover:
         self._interceptor.holds_connection_requests = True
         self._check_size(await self._stream.run(self._tracker.get_written_size))
         self._stale_packet_count = min(self._stale_packet_count, count_incomplete_packets(guest))
-        await self._park_guest()
-        self.pause_start_time = time.monotonic()
-        guest.inbound.drain()
-        guest.inbound.hold()
-        guest.volume.hold()
+        await self._precopy.copy_until_parked(self._park_guest())
         async with self._limit_pause():
             await guest.inbound.wait_for_arrivals()
             await self._complete_fragmented_packets()
@@ -199,7 +195,7 @@ class Switchover:
             raise TimeoutError(f"the switchover took {detail}") from None
 
     async def _park_guest(self) -> None:
-        """Wait for a slow volume, but not for a guest that ignores the request."""
+        """Wait for a slow volume, but not for a guest that ignores the request. Begin the pause."""
         parking = asyncio.create_task(park_after_volume_requests(self._guest))
         try:
             if not (await asyncio.wait([parking], timeout=_PARK_TIMEOUT_S))[0]:
@@ -209,7 +205,11 @@ class Switchover:
             await parking
         finally:
             parking.cancel()
+        self.pause_start_time = time.monotonic()
         self._interceptor.holds_connection_requests = True
+        self._guest.inbound.drain()
+        self._guest.inbound.hold()
+        self._guest.volume.hold()
 
     async def _complete_fragmented_packets(self) -> None:
         """Deliver held packets until none is half delivered: a reassembly queue does not move."""
