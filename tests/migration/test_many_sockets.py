@@ -25,20 +25,20 @@ from hitless_cloud.services.hypervisor.migration.sockets.workers import SocketWo
 # Fails unless the workers have taken almost every socket.
 CHECK_SHARE = """
 read_sockets = sockets.read_sockets
-def read_few_sockets(guest, inodes, *arguments):
+def read_few_sockets(guest, inodes, *arguments, **keywords):
     assert len(inodes) < 32
-    return read_sockets(guest, inodes, *arguments)
+    return read_sockets(guest, inodes, *arguments, **keywords)
 sockets.read_sockets = read_few_sockets
 """
 KILL_WORKER_IN_REPAIR_MODE = """
 import socket
 read_connections = SocketWorkers.read_connections
-def read_with_dead_worker(self, inodes, deadline):
+def read_with_dead_worker(self, inodes, deadline, **keywords):
     SocketWorkers.read_connections = read_connections
     with socket.socket(fileno=libc.pidfd_getfd(self._guest.pidfd, list(inodes)[99])) as connection:
         connection.setsockopt(socket.SOL_TCP, 19, 1)  # TCP_REPAIR.
     self._processes[0].kill()
-    return read_connections(self, inodes, deadline)
+    return read_connections(self, inodes, deadline, **keywords)
 SocketWorkers.read_connections = read_with_dead_worker
 """
 DIE_WHILE_WORKERS_READ = (

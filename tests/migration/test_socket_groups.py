@@ -267,8 +267,8 @@ async def test_lost_fragment_does_not_overflow_the_buffer_of_a_parked_guest():
 from hitless_cloud.services.hypervisor.migration.protocol import switchover
 switchover._FRAGMENT_TIMEOUT_S = 0.2
 read_sockets = sockets.read_sockets
-def check_sockets(*arguments):
-    states = read_sockets(*arguments)
+def check_sockets(*arguments, **keywords):
+    states = read_sockets(*arguments, **keywords)
     assert max(len(state.datagrams) for state in states) <= 8
     return states
 sockets.read_sockets = check_sockets
