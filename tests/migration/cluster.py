@@ -65,6 +65,13 @@ MARKER = {marker!r}
 {patch}
 runpy.run_module("hitless_cloud.releases.v{release}.hypervisor", run_name="__main__")
 """
+# For a test that checks only what arrives, whatever the machine's load.
+WITHOUT_PAUSE_LIMITS = """
+from hitless_cloud.services.hypervisor.migration.protocol import source, switchover
+from hitless_cloud.services.hypervisor.migration.sockets import workers
+switchover.PAUSE_TIMEOUT_S = switchover.MAX_PREDICTED_PAUSE_S = 30
+source._FLOWS_TIMEOUT_S = workers._SILENCE_TIMEOUT_S = 30
+"""
 
 
 @functools.cache

@@ -8,7 +8,7 @@ import pytest
 from hitless_cloud.services.hypervisor.messages import CopyAhead
 from hitless_lab.guest.protocol import Operation, Workload
 from tests.migration.clients import Load, connect
-from tests.migration.cluster import Migration, run_cluster
+from tests.migration.cluster import WITHOUT_PAUSE_LIMITS, Migration, run_cluster
 from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.migration.test_migration import read_sent_size
 from tests.support.waiting import wait_until
@@ -98,7 +98,8 @@ async def test_memory_that_is_freed_while_its_copy_idles_arrives_unchanged():
     remove = f"ram.madvise(mmap.MADV_REMOVE, {{0}}, {4 * MIB})"
     digest = "import hashlib; result = hashlib.sha256(ram).hexdigest()"
     options = {"memory_mib": 256, "link_mib_per_s": 0, "release": 6}
-    async with run_scripted_guest((SHORT_INTERVAL_PATCH, ""), **options) as (cluster, spec):
+    patches = (SHORT_INTERVAL_PATCH + WITHOUT_PAUSE_LIMITS, "")
+    async with run_scripted_guest(patches, **options) as (cluster, spec):
         assert await execute(spec, store.format(0)) is None
         await wait_until_idle(migration := await start_copy_ahead(cluster, spec))
 

@@ -1,6 +1,6 @@
 """A repeated request does not destroy a departed guest again, through reused descriptors."""
 
-from tests.migration.cluster import run_cluster
+from tests.migration.cluster import WITHOUT_PAUSE_LIMITS, run_cluster
 from tests.support.waiting import wait_until
 
 # The destruction begins during the repeated request, and ends before it.
@@ -24,7 +24,7 @@ guests.GuestTable._destroy, MigrationEngine._release = record_destruction, relea
 
 
 async def test_departed_guest_is_destroyed_once(guest_path):
-    async with run_cluster(guest_path, 0, (PATCH, "")) as cluster:
+    async with run_cluster(guest_path, 0, (PATCH + WITHOUT_PAUSE_LIMITS, "")) as cluster:
         spec = await cluster.start_guest(4)
         migration = await cluster.start_migration(spec)
         assert (await migration.wait_for_outcome()).status == "switched"

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from hitless_cloud.linux import socket_control
+from tests.migration.cluster import WITHOUT_PAUSE_LIMITS
 from tests.migration.test_guest_state import execute, run_scripted_guest
 from tests.migration.test_socket_state import set_md5_key
 from tests.support.known_issues import expect_known_issue, mark_known_issue
@@ -523,7 +524,8 @@ process.MIN_SOCKET_COUNT = workers.MIN_SOCKET_COUNT = 1
 @pytest.mark.parametrize("patch", ["", USE_WORKERS], ids=["thread", "workers"])
 async def test_connection_keeps_ecn(stack, patch):
     read_flag = "result = open_socket({}).getsockopt(6, socket.TCP_INFO, 8)[5] & 8"
-    async with run_scripted_guest((patch, patch), release=6) as (cluster, spec):
+    patches = (patch + WITHOUT_PAUSE_LIMITS,) * 2
+    async with run_scripted_guest(patches, release=6) as (cluster, spec):
         assert await execute(spec, CREATE_LISTENER) is None
         clients = {}
         for descriptor, setting in ((102, "1"), (103, "0")):
