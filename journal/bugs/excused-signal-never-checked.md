@@ -11,7 +11,8 @@ upgrade reached its hold although it still failed.
 
 **Cost.** Such a correction pauses there while the signal fails.
 
-**Limit.** An outage of Prometheus at that moment still excuses its signals for the nodes' soaks. The plan lists them.
+**An outage of Prometheus** at that moment still excused its signals for the nodes' soaks. A signal without an answer now blocks the
+correction instead (`test_correction_excuses_no_signal_without_an_answer`), so only a rollback is possible during the outage.
 
 **Test.** `test_excused_signal_must_pass_before_activation_whatever_its_gates`.
 

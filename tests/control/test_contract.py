@@ -10,6 +10,7 @@ import pytest
 from hitless.orchestrator.driver import BlockedError, CloudVersion
 from hitless_cloud.driver import schema_runner
 from tests.control.test_releases import retire_old_release, start_client
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.releases import create_bundle
 from tests.support.waiting import wait_until
 
@@ -158,6 +159,23 @@ async def test_trigger_that_copies_rows_by_position_stops_the_commit(
         await driver.commit_contract(BUNDLE)
 
     assert (await driver.get_version()).contracted == ("1" if is_positional else "2")
+
+
+@mark_known_issue("indirect-trigger-column")
+async def test_trigger_that_builds_a_dropped_column_name_stops_the_commit(cloud, driver, session):
+    await activate_release(cloud, driver)
+    await session.execute(
+        """CREATE FUNCTION read_column() RETURNS trigger LANGUAGE plpgsql
+           AS $$BEGIN EXECUTE 'SELECT ($1).lab' || 'el' USING NEW; RETURN NULL; END$$;
+           CREATE TRIGGER audit AFTER INSERT ON servers
+           FOR EACH ROW EXECUTE FUNCTION read_column()"""
+    )
+
+    with contextlib.suppress(BlockedError):
+        await driver.commit_contract(BUNDLE)
+
+    with expect_known_issue():
+        assert (await driver.get_version()).contracted == "1"
 
 
 async def test_trigger_may_read_a_view_that_keeps_the_old_name(cloud, driver, session):

@@ -18,6 +18,7 @@ from tests.orchestrator.test_canaries import set_loss, wait_for_reversal
 from tests.orchestrator.test_parts import MemoryJournal
 from tests.orchestrator.test_replacement import FIX, create_cloud, pause_upgrade
 from tests.orchestrator.test_schedules import REBOOTS, list_times
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 
 def silence_guests(monkeypatch, host):
@@ -179,3 +180,17 @@ async def test_standby_whose_clock_is_ahead_does_not_shorten_a_soak(monkeypatch)
         assert cloud.list_records(records.SoakFinished) == []
         await asyncio.sleep(30)
         assert cloud.list_records(records.SoakFinished) != []
+
+
+@mark_known_issue("clock-step-ends-waits")
+@on_virtual_loop
+async def test_new_server_whose_clock_is_ahead_does_not_shorten_a_soak(monkeypatch):
+    async with Cloud() as cloud:
+        await cloud.apply(soak_s=300)
+        await cloud.wait_for_soak("wave:1")
+        get_time = cloud.world.clock.get_time
+        monkeypatch.setattr(cloud.world.clock, "get_time", lambda: get_time() + 600)
+        cloud.leaders.kill()
+        await asyncio.sleep(290)
+    with expect_known_issue():
+        assert cloud.list_records(records.SoakFinished) == []

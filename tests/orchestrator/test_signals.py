@@ -6,6 +6,7 @@ import dataclasses
 import pytest
 
 from hitless.orchestrator.driver import BlockedError, Blocker
+from hitless.orchestrator.model.signals import UnansweredSignal
 from tests.orchestrator.harness import Cloud, on_virtual_loop
 from tests.orchestrator.test_recovery import restore_journal
 from tests.orchestrator.test_replacement import FIX, create_cloud
@@ -13,12 +14,12 @@ from tests.orchestrator.test_replacement import FIX, create_cloud
 ALL_GATES = {"preflight", "role", "soak", "activate", "finalize"}
 
 
-def install_signal(cloud):
+def install_signal(cloud, blocker_type=Blocker):
     failing_gates = set()
 
     class Signals:
         async def check_gate(self, gate, release):
-            return [Blocker("signal_failed", "errors", "is 7")] * (gate in failing_gates)
+            return [blocker_type("signal_failed", "errors", "is 7")] * (gate in failing_gates)
 
     leader = cloud.orchestrator
     environment = dataclasses.replace(leader.environment, signals=Signals())
@@ -93,6 +94,20 @@ async def test_excused_signal_must_pass_before_activation_whatever_its_gates():
         assert not cloud.orchestrator.state.operation.is_activated
         failing_gates.clear()
         await cloud.wait_for_state("ready_to_finalize")
+
+
+@on_virtual_loop
+async def test_correction_excuses_no_signal_without_an_answer():
+    async with create_cloud() as cloud:
+        failing_gates = install_signal(cloud, UnansweredSignal)
+        await cloud.apply()
+        await cloud.wait_for_state("ready_to_finalize")
+        failing_gates.add("soak")
+        with pytest.raises(BlockedError, match="errors"):
+            await cloud.apply(FIX)
+        failing_gates.clear()
+        await cloud.apply(FIX)
+        assert cloud.orchestrator.state.operation.plan.excused_signals == ()
 
 
 async def apply_correction(cloud, failing_gate):

@@ -9,6 +9,10 @@ SignalGate = Literal["preflight", "role", "soak", "activate", "finalize"]
 MIXED_FLEET_GATES: tuple[SignalGate, ...] = ("preflight", "role", "soak")
 
 
+class UnansweredSignal(Blocker, frozen=True):
+    """Its value is unknown, so a corrected release cannot excuse it."""
+
+
 class Signals(Protocol):
     async def check_gate(self, gate: SignalGate, release: str) -> list[Blocker]:
         """Return a `signal_failed` blocker, under its name, for each signal that does not pass."""

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 import msgspec
 
 from hitless.orchestrator.control.failure_budget import covers_preflight
-from hitless.orchestrator.driver import CloudVersion
+from hitless.orchestrator.driver import Blocker, CloudVersion
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.boundary import find_rollback_obstacle
 from hitless.orchestrator.model.errors import RefusedError
@@ -14,7 +14,7 @@ from hitless.orchestrator.model.formats import downgrade_record
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.reboot_state import carry_platforms, carry_reboots
-from hitless.orchestrator.model.signals import MIXED_FLEET_GATES
+from hitless.orchestrator.model.signals import MIXED_FLEET_GATES, UnansweredSignal
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.model.window_changes import (
@@ -220,8 +220,10 @@ class PlanBuilder:
         if transition.direction == "upgrade":
             if operation and operation.newer_release != new.release:
                 checks = (environment.check_signals(g, new.release) for g in MIXED_FLEET_GATES)
-                results = await run_concurrently(*checks)
-                excused_signals = tuple(sorted({b.subject for items in results for b in items}))
+                failures = [item for items in await run_concurrently(*checks) for item in items]
+                unanswered = {b.subject: b for b in failures if isinstance(b, UnansweredSignal)}
+                blockers += (Blocker(b.reason, b.subject, b.detail) for b in unanswered.values())
+                excused_signals = tuple(sorted({b.subject for b in failures} - unanswered.keys()))
             else:
                 failures = await environment.check_signals("preflight", new.release)
                 blockers += (item for item in failures if item.subject not in excused_signals)

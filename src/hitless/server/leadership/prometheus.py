@@ -52,8 +52,12 @@ class _RuleGroups(msgspec.Struct):
     groups: list[_RuleGroup]
 
 
+class NoAnswerError(Exception):
+    """Prometheus has not evaluated the signal."""
+
+
 async def evaluate_signal(config: PrometheusConfig, signal: SignalConfig) -> str:
-    """Return why `signal` fails, or "". Only a request without an answer is repeated."""
+    """Return why `signal` fails, or "". Raises NoAnswerError, after retries within its timeout."""
     cause = "the request timed out"
     evaluate = _evaluate_query if signal.query else _evaluate_alert
     try:
@@ -67,9 +71,10 @@ async def evaluate_signal(config: PrometheusConfig, signal: SignalConfig) -> str
                         cause = f"{type(error).__name__}: {error}"
                     await asyncio.sleep(_RETRY_INTERVAL_S)
     except TimeoutError:
-        return f"no answer from {config.url} within timeout_s={signal.timeout_s:g}: {cause}"
+        detail = f"no answer from {config.url} within timeout_s={signal.timeout_s:g}: {cause}"
+        raise NoAnswerError(detail) from None
     except (OSError, ValueError, httpx.HTTPError, httpx.InvalidURL) as error:
-        return f"cannot query {config.url}: {error}"
+        raise NoAnswerError(f"cannot query {config.url}: {error}") from None
 
 
 def _create_client(config: PrometheusConfig) -> httpx.AsyncClient:

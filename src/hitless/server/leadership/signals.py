@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 from hitless.node.commands import run_command
 from hitless.orchestrator.driver import Blocker
-from hitless.orchestrator.model.signals import SignalGate
+from hitless.orchestrator.model.signals import SignalGate, UnansweredSignal
 from hitless.rpc.tasks import run_concurrently
-from hitless.server.leadership.prometheus import evaluate_signal
+from hitless.server.leadership.prometheus import NoAnswerError, evaluate_signal
 from hitless.server.signal_config import PrometheusConfig, SignalConfig
 
 
@@ -19,12 +19,18 @@ class ConfiguredSignals:
 
     async def check_gate(self, gate: SignalGate, release: str) -> list[Blocker]:
         signals = [signal for signal in self._signals if gate in signal.gates]
-        details = await run_concurrently(*(self._find_failure(s, gate, release) for s in signals))
-        return [
-            Blocker("signal_failed", signal.name, f"at the {gate} gate: {detail}")
-            for signal, detail in zip(signals, details, strict=True)
-            if detail
-        ]
+        results = await run_concurrently(*(self._check_signal(s, gate, release) for s in signals))
+        return [blocker for blocker in results if blocker]
+
+    async def _check_signal(
+        self, signal: SignalConfig, gate: SignalGate, release: str
+    ) -> Blocker | None:
+        prefix = f"at the {gate} gate: "
+        try:
+            detail = await self._find_failure(signal, gate, release)
+        except NoAnswerError as error:
+            return UnansweredSignal("signal_failed", signal.name, prefix + str(error))
+        return Blocker("signal_failed", signal.name, prefix + detail) if detail else None
 
     async def _find_failure(self, signal: SignalConfig, gate: SignalGate, release: str) -> str:
         if signal.command:
