@@ -61,8 +61,14 @@ driver had.
 
 `tests/orchestrator/test_random_restores.py` draws a history of commands, an earlier state of the journal, of the cloud and of one node's header, and up to six
 silent hosts. It then follows the runbook, and requires that no node switches to a rejected release, no undo follows a contract, the operator's cordons remain,
-and the operation ends. It found one bug: a leader on an old disk had cordoned a host before it noticed the loss, and the recovery took that cordon for a reboot in
-progress, after the contract. It has the simulated driver only, so it does not cover the schema table or an upgrade of hitless itself.
+and the operation ends. It found three bugs:
+
+- A leader on an old disk cordoned a host before it noticed the loss, and the recovery took that cordon for a reboot in progress, after the contract.
+- A new leader repeated a backfill on a restored cloud before its first read of the version. Each step of the cloud, and a term's first step on a node, now reads it.
+- A cloud from an earlier attempt's hold passed for the present attempt's activation.
+
+It has the simulated driver only, so it does not cover the schema table or an upgrade of hitless itself. It omits what no version shows: a restore of the cloud alone that
+keeps the version, or that falls into a correction. There, the upgrade goes on without its expansion.
 
 ## What failed
 

@@ -26,6 +26,8 @@ def derive_expected_version(state: JournalState) -> ExpectedVersion | None:
         return ExpectedVersion((old,), old if "deactivate" in finished else "")
     if "commit_contract" in finished:
         return ExpectedVersion((new,), new)
+    if not ("activate" in state.attempted_steps or operation.is_irreversible):
+        return ExpectedVersion((old,), old)
     is_active = "activate" in finished and "activate" not in operation.soaks.harmful_steps
     return ExpectedVersion((old, new), new if is_active else "")
 

@@ -52,6 +52,7 @@ class Recovery:
         self._blocker: Blocker | None = None  # Why the latest attempt has failed.
         self._restored_nodes: set[str] = set()  # Whose cordons an attempt has restored.
         self._has_old_agent = self._has_seen_headers = False  # In the latest attempt.
+        self._is_version_confirmed = False  # At least once in this term.
         self._lock = asyncio.Lock()
         self._has_tried = asyncio.Event()
 
@@ -167,6 +168,8 @@ class Recovery:
             is_active = operation is not None and operation.state in ("running", "rolling_back")
             await self.require_recovery_complete(is_optional=not is_active)
         if self._exchange.is_writable:
+            if node is None or not self._is_version_confirmed:
+                await self._get_confirmed_version()
             if node is None:
                 await self._exchange.compare_quorum()
             if self._state.get_unfinished_operation() or node is None:
@@ -183,6 +186,7 @@ class Recovery:
             expected = operations.derive_expected_version(self._state)
             version = await self._driver.get_version()
             if not operations.has_version_conflict(self._state, version):
+                self._is_version_confirmed = True
                 return version
             if expected == operations.derive_expected_version(self._state):
                 await self._recorder.record(records.JournalOutdated("cloud"))
