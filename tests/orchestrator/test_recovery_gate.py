@@ -12,6 +12,7 @@ from hitless.protocol.node_api import NodeApi
 from hitless_lab.simulator.node import SimulatedNode
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.test_recovery import restore_journal
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 HOLD_VERSION = CloudVersion("2", "2", "1")
 
@@ -148,3 +149,32 @@ async def test_cordon_of_an_outdated_journal_starts_no_reboot_after_the_contract
         await restore_journal(cloud, entry_count)
         await cloud.wait_for_state("finalized", 120)
         cloud.assert_settled("2")
+
+
+@mark_known_issue("restores-that-nothing-shows")
+@on_virtual_loop
+async def test_expansion_that_the_cloud_alone_has_lost_is_repeated():
+    async with Cloud() as cloud:
+        await cloud.apply()
+        await cloud.wait_until(cloud.list_changed_hosts)
+        cloud.world.order_checker.add_schema_step("2", "expand", "expand_servers")
+        await asyncio.sleep(120)
+        violations = list(cloud.world.findings.violations)
+        cloud.world.findings.violations.clear()
+        with expect_known_issue():
+            assert violations == []
+
+
+@mark_known_issue("restores-that-nothing-shows")
+@on_virtual_loop
+async def test_empty_journal_is_not_idle_while_every_node_is_silent():
+    async with Cloud() as cloud:
+        await reach_hold(cloud)
+        cloud.leaders.kill()
+        for node in cloud.world.nodes:
+            cloud.stop_component(node, "node_agent")
+        await asyncio.sleep(1)
+        cloud.world.journal.clear()
+        await asyncio.sleep(120)
+        with expect_known_issue():
+            assert cloud.get_status().state == "paused"
