@@ -103,6 +103,23 @@ async def test_viewers_other_origins_and_outdated_confirmations_change_nothing(s
     assert (await servers.client.get_status()).state == "running"
 
 
+async def test_a_resume_keeps_the_default_window_without_choosing_it(
+    fleet,
+    start_orchestrator,  # noqa: F811
+):
+    orchestrator = await start_orchestrator(await fleet.create_driver(1))
+    await orchestrator.apply("2", Policy(), actor="first")
+    await orchestrator.pause(actor="first")
+    operation, term = orchestrator.state.operation, SimpleNamespace(orchestrator=orchestrator)
+    expected = operation.policy, operation.window_end, False
+    body = commands.ConfirmedResume(
+        operation.operation_id, commands.compute_pause_digest(operation)
+    )
+    await commands.resume_confirmed_operation(SimpleNamespace(term=term, actor="second", body=body))
+    assert operation.resume_sequence
+    assert (operation.policy, operation.window_end, operation.has_explicit_window) == expected
+
+
 async def test_commands_that_wait_for_a_rollback_do_not_apply_to_it(
     fleet,
     start_orchestrator,  # noqa: F811

@@ -76,3 +76,28 @@ async def test_the_plan_lists_an_unmigratable_guest_under_either_policy():
         assert postponing.forecast.postponements == waiting.forecast.blockers
         text = "\n".join(format_plan(postponing, details=False))
         assert "reboot postponed" in text and "on host-2 cannot be migrated" in text
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"blackouts": {"host-1": ("00:00-24:00 UTC",)}},
+        {"notice_s": 36000},
+        {"notice_s": 3600, "window_s": 1800},
+    ],
+)
+@on_virtual_loop
+async def test_no_limit_fits_if_the_calendar_lets_none_finish(fields):
+    async with Cloud(**REBOOTS) as cloud:
+        forecast = (await create_plan(cloud, **fields)).forecast
+        assert (forecast.finish_time, forecast.smallest_host_limit) == (None, None)
+
+
+@on_virtual_loop
+async def test_the_smallest_limit_finishes_beside_a_notice():
+    async with Cloud(**REBOOTS) as cloud:
+        fields = {"notice_s": 3600, "window_s": 3900}
+        limit = (await create_plan(cloud, **fields)).forecast.smallest_host_limit
+        for candidate in range(1, limit + 1):
+            plan = await create_plan(cloud, max_hosts_in_maintenance=candidate, **fields)
+            assert (plan.forecast.finish_time is not None) == (candidate == limit)

@@ -9,6 +9,7 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.outstanding import list_outstanding
 from tests.orchestrator.harness import ACTOR, on_virtual_loop
+from tests.orchestrator.test_host_rollback import request_rollback, wait_for_waiting_hosts
 from tests.orchestrator.test_recovery import restore_journal
 from tests.orchestrator.test_remedies import get_manual
 from tests.orchestrator.test_replacement import (
@@ -157,3 +158,51 @@ async def test_patches_at_random_times_repeat_no_reboot_across_crashes(seed):
         await cloud.wait_for_state("ready_to_finalize")
         assert_one_reboot_each(cloud, SECOND_FIX)
         assert cloud.list_records(records.NodeFailed) == []
+
+
+@pytest.mark.parametrize("soak_s", [0, 20])
+@on_virtual_loop
+async def test_the_postponed_reboots_begin_with_the_chosen_canary(soak_s):
+    async with create_cloud([2], max_hosts_in_maintenance=4) as cloud:
+        await apply_patch(cloud, "2", soak_s=soak_s, canary_hosts=("host-5",))
+        count = len(cloud.world.journal)
+        await cloud.resume(postpone_reboots=False)
+        await cloud.wait_for_state("ready_to_finalize")
+        kinds = (records.MaintenanceStarted, records.MaintenanceEnded)
+        nodes = [e.record.node for e in cloud.world.journal[count:] if isinstance(e.record, kinds)]
+        assert nodes[:2] == ["host-5", "host-5"]
+        assert_one_reboot_each(cloud, "2")
+
+
+@on_virtual_loop
+async def test_a_host_that_joins_has_its_reboot_postponed_too():
+    async with create_cloud([2]) as cloud:
+        cloud.stop_component(host := cloud.hosts[5], "node_agent")
+        await get_manual(cloud).remove_host(host, powered_off=False, actor=ACTOR)
+        await cloud.apply(postpone_reboots=True)
+        await cloud.wait_for_state("paused")
+        cloud.world.nodes[host].start_count += 1  # Its earlier processes are fenced.
+        cloud.continue_components(host)
+        await asyncio.sleep(300)
+        assert (cloud.list_changed_hosts(), list_rebooted_hosts(cloud)) == (cloud.hosts, [])
+        await cloud.resume(postpone_reboots=False)
+        await cloud.wait_for_state("ready_to_finalize")
+        assert_one_reboot_each(cloud, "2")
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+@on_virtual_loop
+async def test_a_switched_host_can_be_rolled_back_once_reboots_are_allowed(is_queued):
+    async with create_cloud([2]) as cloud:
+        await apply_patch(cloud, "2")
+        hosts = cloud.hosts[5:]
+        if is_queued:
+            await request_rollback(cloud, hosts)
+        await cloud.resume(postpone_reboots=False)
+        await request_rollback(cloud, hosts)
+        await wait_for_waiting_hosts(cloud, hosts)
+        assert cloud.list_changed_hosts("1") == hosts
+        assert list_rebooted_hosts(cloud) == cloud.hosts[:5]
+        await request_rollback(cloud, hosts, is_undo=True)
+        await cloud.wait_for_state("ready_to_finalize")
+        assert_one_reboot_each(cloud, "2")

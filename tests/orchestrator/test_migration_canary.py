@@ -128,3 +128,24 @@ async def test_resume_during_the_restore_of_two_canaries_completes(delay_s):
         cloud.world.order_checker.allow_repetition()
         await cloud.resume()
         await cloud.wait_for_state("ready_to_finalize", timeout_s=900)
+
+
+@pytest.mark.parametrize(
+    ("first_rebooting_index", "fields"),
+    [
+        (0, {"hosts": "name=host-0"}),
+        (2, {"stages": ("name=host-0|host-1",)}),
+        (0, {"postpone_reboots": True}),
+    ],
+)
+@on_virtual_loop
+async def test_drains_that_wait_or_are_postponed_need_the_check(
+    checks, first_rebooting_index, fields
+):
+    checks.results.append("guest_probe_failed")
+    async with Cloud(fleet={"reboot_required_ranges": [[first_rebooting_index, 7]]}) as cloud:
+        await cloud.apply(soak_s=60, canary_hosts=("host-0",), **fields)
+        status = await wait_for_reversal(cloud)
+        assert [item.subject for item in status.blockers] == ["host-0/guest.migration"]
+        assert set(list_touched_nodes(cloud, "host")) == {"host-0"}
+        assert checks.calls == [("host-0", cloud.hosts[1:])]

@@ -21,6 +21,7 @@ from hitless.orchestrator.control.selection import (
     select_node,
 )
 from hitless.orchestrator.control.waits import find_last_node_wait, find_wait
+from hitless.orchestrator.control.withdrawals import is_leaving, may_withdraw, withdraw_node
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.protocol.manifest import Role
@@ -102,7 +103,17 @@ def _estimate_reboot_s(builder: DecisionBuilder, part: str) -> float:
 def _resume_node(builder: DecisionBuilder, role: Role, occupancy: Occupancy, node: str) -> None:
     """`node` has its slot already, but the operator may have lowered the limit."""
     limit = builder.operation.policy.max_hosts_in_maintenance if role.runs_guests else 1
-    if builder.may_start and occupancy.active_count < limit:
+    maintenance = builder.state.maintenances[node]
+    if is_leaving(maintenance) or not (builder.may_start and occupancy.active_count < limit):
+        return
+    start = maintenance.start
+    plan = NodePlan(node, start.role, start.strategy, start.runs_guests)
+    change_s = estimate_change_s(builder.operation.plan, plan)
+    wait = find_wait(builder.observed, plan, builder.now.unix_s, change_s)
+    is_announced = wait is not None and wait.reason == "notice" and maintenance.is_announced
+    if wait and not is_announced and may_withdraw(builder, maintenance):
+        withdraw_node(builder, maintenance, wait.detail)
+    else:
         builder.propose(records.MaintenanceResumed(node))
 
 

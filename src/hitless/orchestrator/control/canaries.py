@@ -1,12 +1,15 @@
 """Decides which nodes may become canaries: one of each hardware class of a part."""
 
+import collections
 from collections.abc import Container
 
 from hitless.orchestrator.control.actions import CheckMigration, FindCordonedHosts
 from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.fleet import Backlog, FleetCache
+from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES
+from hitless.orchestrator.model.reboot_state import list_unrebooted_nodes
 from hitless.orchestrator.model.soak_state import get_canary_class
-from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.model.state import JournalState, Operation
 
 _RETRY_INTERVAL_S = 1.0
 
@@ -22,13 +25,17 @@ def needs_canary_soak(operation: Operation, part: str) -> bool:
     )
 
 
+def _get_chosen_canaries(operation: Operation) -> tuple[str, ...]:
+    is_first = operation.wave_index == 0 or operation.remaining_reboot_canary_count
+    return operation.policy.canary_hosts if is_first else ()
+
+
 def has_waiting_canary(operation: Operation, backlog: Backlog) -> bool:
     """Whether no other node may start, since a reverted or chosen canary has a Wait."""
     waiting = backlog.waiting.nodes
     if any(node in waiting for node in operation.soaks.canaries.get(backlog.part, ())):
         return True
-    names = operation.policy.canary_hosts if operation.wave_index == 0 else ()
-    chosen = [name for name in names if backlog.get_node(name)]
+    chosen = [name for name in _get_chosen_canaries(operation) if backlog.get_node(name)]
     return bool(chosen) and all(name in waiting for name in chosen)
 
 
@@ -53,13 +60,31 @@ def list_covered_classes(builder: DecisionBuilder, part: str) -> set[str]:
     )
 
 
+def _needs_migration_checks(state: JournalState, operation: Operation, backlog: Backlog) -> bool:
+    """Whether any host has yet to be drained, also one that waits or whose reboot is postponed."""
+    if not (backlog.role.runs_guests and uses_canaries(operation, backlog.part)):
+        return False
+    if backlog.drain_nodes or backlog.waiting.drain_count:
+        return True
+    if any(
+        item.start.role == backlog.part and item.start.strategy in DRAIN_SCOPES
+        for item in state.maintenances.values()
+        if not (item.has_actions or item.job)
+    ):
+        return True
+    unrebooted = list_unrebooted_nodes(state, operation) if operation.postpones_reboots else ()
+    return not operation.planned_hosts.isdisjoint(unrebooted)
+
+
 def require_migration_checks(builder: DecisionBuilder, backlog: Backlog) -> bool:
     """Return whether a probe guest has migrated to and from each canary, or no drain follows."""
     soaks = builder.operation.soaks
-    if not (backlog.drain_nodes and uses_canaries(builder.operation, backlog.part)):
+    hosts = soaks.canaries.get(backlog.part)
+    if not (hosts and _needs_migration_checks(builder.state, builder.operation, backlog)):
         return True
-    for host in sorted(soaks.canaries.get(backlog.part, ())):
-        check = CheckMigration(host, soaks.attempt_index, backlog.drain_nodes)
+    peers = collections.ChainMap(backlog.drain_nodes, backlog.queue, backlog.waiting.nodes)
+    for host in sorted(hosts):
+        check = CheckMigration(host, soaks.attempt_index, peers)
         if host in backlog.reverted or (has_passed := builder.require(check)):
             continue
         if has_passed is False and builder.may_start:
@@ -78,7 +103,7 @@ def awaits_migration_check(fleet: FleetCache, checked: Container[tuple[str, int]
     if soaks.has_harm or is_restoring:  # A restore may have to drain, and no check starts before.
         return False
     for part, backlog in fleet.backlogs.items():
-        if not (backlog.drain_nodes and uses_canaries(operation, part)):
+        if not uses_canaries(operation, part):
             continue
         hosts = soaks.canaries.get(part, set()) - backlog.reverted
         hosts |= {  # Their uncordon precedes the end of their maintenance.
@@ -88,7 +113,9 @@ def awaits_migration_check(fleet: FleetCache, checked: Container[tuple[str, int]
             and not (item.is_suspended or soaks.has_soaked(part, node, item.start.strategy))
             and any(action in ("switch", "verify") for action, _ in item.succeeded)
         }
-        if any((h, soaks.attempt_index) not in checked for h in hosts - state.deferred_hosts):
+        hosts -= state.deferred_hosts
+        is_unchecked = any((host, soaks.attempt_index) not in checked for host in hosts)
+        if is_unchecked and _needs_migration_checks(state, operation, backlog):
             return True
     return False
 
@@ -101,7 +128,7 @@ def list_canary_candidates(builder: DecisionBuilder, backlog: Backlog) -> list[s
     operation, part = builder.operation, backlog.part
     chosen = [
         name
-        for name in (operation.policy.canary_hosts if operation.wave_index == 0 else ())
+        for name in _get_chosen_canaries(operation)
         if name in backlog.queue or name in backlog.drain_nodes
     ]
     if chosen or not uses_canaries(operation, part):

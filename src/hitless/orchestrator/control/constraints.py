@@ -71,6 +71,10 @@ class Constraints:
             if backlog.is_open and backlog.role.runs_guests:
                 self._advance_stage(backlog.part)
 
+    @property
+    def has_missing_label(self) -> bool:
+        return bool(self._missing_key)
+
     def is_selected(self, host: str) -> bool:
         operation = self._fleet.operation
         is_matched = host in self._stage_indexes or not operation.policy.hosts

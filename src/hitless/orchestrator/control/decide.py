@@ -15,6 +15,7 @@ from hitless.orchestrator.control.steps import advance_steps
 from hitless.orchestrator.control.surveys import observe_fleet
 from hitless.orchestrator.control.tenants import protect_tenants
 from hitless.orchestrator.control.windows import follow_schedule
+from hitless.orchestrator.control.withdrawals import withdraw_unselected_hosts
 from hitless.orchestrator.model.state import JournalState
 
 
@@ -57,6 +58,7 @@ def _decide_operation(state: JournalState, observed: Observations, now: Instant)
     is_listed = require_placement(builder)
     builder.may_start &= is_listed
     enforce_budgets(builder)
+    withdraw_unselected_hosts(builder, is_listed=is_listed)
     protect_tenants(builder, is_listed=is_listed)
     manage_deferred_hosts(builder)
     soaks.monitor_evidence(builder)

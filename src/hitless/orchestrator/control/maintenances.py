@@ -12,10 +12,14 @@ from hitless.orchestrator.control.selection import FOLLOW_MIGRATIONS
 from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES
 from hitless.orchestrator.model.parts import get_role_name
 
+_RESTORE_RETRY_INTERVAL_S = 15.0
+
 
 def adopt_maintenances(builder: DecisionBuilder) -> None:
     """Continue each maintenance that no action runs, also during a pause: it has its slot."""
-    state = builder.state
+    state, blocked_restores = builder.state, builder.observed.blocked_restores
+    for node in sorted(blocked_restores.keys() - state.deferred_hosts):
+        builder.blockers += blocked_restores[node]
     if state.copies_ahead:
         builder.observe(FOLLOW_MIGRATIONS)
     for node, maintenance in state.maintenances.items():
@@ -29,10 +33,13 @@ def adopt_maintenances(builder: DecisionBuilder) -> None:
         if start.runs_guests and start.strategy in DRAIN_SCOPES:
             builder.observe(FOLLOW_MIGRATIONS)
         is_deferred = node in state.deferred_hosts
-        if maintenance.is_suspended and (maintenance.has_actions or not is_deferred):
+        is_leaving = (is_deferred or maintenance.is_withdrawn) and not maintenance.has_actions
+        if maintenance.is_suspended and not is_leaving:
             continue
         if is_deferred:
             builder.repeat(action, CHECK_INTERVAL_S)
+        elif node in blocked_restores:
+            builder.repeat(action, _RESTORE_RETRY_INTERVAL_S)
         else:
             builder.observe(action)
 

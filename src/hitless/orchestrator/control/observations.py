@@ -23,6 +23,7 @@ from hitless.orchestrator.model.waits import Wait
 from hitless.protocol.manifest import Manifest
 
 T = TypeVar("T")
+_DRAIN_REASONS = ("insufficient_capacity", "guest_not_migratable")
 
 
 class Instant(NamedTuple):
@@ -75,6 +76,8 @@ class RunObservations:
     readmitted_hosts: set[str] = dataclasses.field(default_factory=set)  # In the current pause.
     # The latest attempt of their maintenance has ended because the node does not answer.
     stalled_nodes: set[str] = dataclasses.field(default_factory=set)
+    # By host: why its restore cannot drain it. No resume may follow, so the restore is repeated.
+    blocked_restores: dict[str, tuple[Blocker, ...]] = dataclasses.field(default_factory=dict)
     # The drain selections that are running, and that a maintenance has ended during.
     outdated_selections: set[Action[Any]] = dataclasses.field(default_factory=set)
     blocking_nodes: set[str] = dataclasses.field(default_factory=set)  # That the pause has named.
@@ -120,6 +123,8 @@ class RunObservations:
                 self.placement.node_revision = None
             case records.MigrationStarted() | records.MigrationFinished():
                 self.placement.apply_migration(record)
+            case records.ActionStarted(node):
+                self.blocked_restores.pop(node, None)
             case records.NoticeIssued(node, "scheduled"):
                 fleet.review_nodes([node])
             case records.StepStarted(step) if step.startswith("last_node:"):
@@ -139,6 +144,7 @@ class RunObservations:
                         self.outcomes.pop(preparation(node, part, is_required), None)
                 self._discard_drain_choices(only_empty=False)
             case records.MaintenanceEnded(node):
+                self.blocked_restores.pop(node, None)
                 fleet.invalidate_node(node)
                 if actions.MaintainNode(node) not in self.running:  # It was a job.
                     if node not in self.state.deferred_hosts:  # It may have rejoined.
@@ -232,6 +238,7 @@ class RunObservations:
         self.outcomes[action] = outcome
         if isinstance(action, actions.MaintainNode):
             self._record_stall(action.subject, blockers)
+            self._record_blocked_restore(action.subject, blockers)
             if action.subject in self.state.deferred_hosts:
                 blockers = ()  # It is repeated or waits for its host, and pauses nothing.
         if blockers and not self.record_failure(Failure(blockers), revision):
@@ -277,6 +284,13 @@ class RunObservations:
         )
         (self.stalled_nodes.add if is_stalled else self.stalled_nodes.discard)(node)
 
+    def _record_blocked_restore(self, node: str, blockers: tuple[Blocker, ...]) -> None:
+        self.blocked_restores.pop(node, None)
+        maintenance = self.state.maintenances.get(node)
+        is_transient = blockers and all(item.reason in _DRAIN_REASONS for item in blockers)
+        if is_transient and maintenance and maintenance.harm:
+            self.blocked_restores[node] = blockers
+
     def _discard_returns(self) -> None:
         self.outcomes.pop(actions.FIND_RETURNED_HOSTS, None)
         if actions.FIND_RETURNED_HOSTS in self.running:
@@ -294,6 +308,7 @@ class RunObservations:
             self.fleet.invalidate_node(node)
         self.blocking_nodes.clear()
         self.readmitted_hosts.clear()
+        self.blocked_restores.clear()
         self._retry_nodes(self.state.maintenances)
         self._discard_failures()
         self.discard_checks()

@@ -19,6 +19,7 @@ from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.limits import Occupancy, forbids_restores, get_occupancy
 from hitless.orchestrator.control.pauses import get_health
 from hitless.orchestrator.control.signals import monitor_soak_signals
+from hitless.orchestrator.control.withdrawals import has_leaving_node, withdraw_node
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.blockers import get_subject_node
@@ -198,15 +199,21 @@ def _require_evidence(builder: DecisionBuilder, name: str, started_at: float) ->
 def revert_regression(builder: DecisionBuilder) -> bool:
     """Restore the harmed nodes and undo the harmful steps. Return whether any remains."""
     state, soaks = builder.state, builder.operation.soaks
-    if not (soaks.harmed_nodes or soaks.harmful_steps):
-        return False
     nodes = [node for node in soaks.list_nodes_to_restore() if node not in state.deferred_hosts]
+    restoring = {node for node, item in state.maintenances.items() if item.harm and item.has_slot}
+    is_rolling_back = not builder.operation.rolled_back_hosts.isdisjoint((*nodes, *restoring))
+    # A restore lifts the halt of every drain, and a halted maintenance would keep its slot.
+    if is_rolling_back or (builder.operation.is_halted and (nodes or restoring)):
+        _withdraw_unchanged_nodes(builder)
+    if not (soaks.harmed_nodes or soaks.harmful_steps):
+        return is_rolling_back
     step = soaks.harmful_steps[0] if soaks.harmful_steps else None
     users = _list_schema_users(state) if step and step.startswith("expand:") else set()
     if users - {*nodes, *(state.maintenances.keys() - state.deferred_hosts)}:
         step = None  # A node that cannot be restored needs the expansion.
     if not forbids_restores(builder.operation):
-        if step != "activate":  # The old release needs the old cap.
+        # The old release needs the old cap.
+        if step != "activate" and not has_leaving_node(builder):
             _restore_next_node(builder, nodes)
         if step and not users:
             undo = actions.UndoStep(step)
@@ -214,7 +221,14 @@ def revert_regression(builder: DecisionBuilder) -> bool:
                 builder.propose(records.StepUndone(undo.subject))
             else:
                 builder.repeat(undo, EVIDENCE_INTERVAL_S)
-    return bool(nodes or step)
+    return bool(nodes or step or is_rolling_back)
+
+
+def _withdraw_unchanged_nodes(builder: DecisionBuilder) -> None:
+    """Harm withdraws them without a record, until the operator resumes."""
+    if not (builder.operation.soaks.has_harm or forbids_restores(builder.operation)):
+        for maintenance in builder.state.maintenances.values():
+            withdraw_node(builder, maintenance, "another node has to be restored")
 
 
 def _list_schema_users(state: JournalState) -> set[str]:
@@ -228,7 +242,8 @@ def _restore_next_node(builder: DecisionBuilder, nodes: list[str]) -> None:
         return
     occupancies: dict[str, Occupancy] = {}  # By part.
     for node in nodes:
-        change = operation.soaks.changes[node]
+        change = operation.soaks.find_restorable_change(node)
+        assert change is not None
         if change.role not in occupancies:
             role = get_role_name(change.role)
             occupancies[change.role] = get_occupancy(state, role, runs_guests=change.runs_guests)

@@ -12,6 +12,7 @@ from hitless.orchestrator.control.canaries import (
     require_migration_checks,
 )
 from hitless.orchestrator.control.early_drains import list_early_hosts
+from hitless.orchestrator.control.fleet import Backlog
 from hitless.orchestrator.control.limits import (
     find_suspended_node,
     find_window_blocker,
@@ -21,6 +22,7 @@ from hitless.orchestrator.control.pauses import CHECK_INTERVAL_S, is_healthy
 from hitless.orchestrator.control.signals import require_step_signals
 from hitless.orchestrator.control.surveys import is_fleet_known
 from hitless.orchestrator.control.waits import keeps_last_node, list_waiting_nodes
+from hitless.orchestrator.control.withdrawals import may_withdraw, withdraw_node
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import get_role_name
@@ -168,6 +170,8 @@ def _advance_role(builder: DecisionBuilder, step: PlanStep) -> _Progress:
         return None
     has_remaining_node = backlog.remaining_count > keeps_last_node(builder.operation, part)
     awaits_canary = has_waiting_canary(builder.operation, backlog)
+    if awaits_canary and _release_idle_nodes(builder, backlog):
+        return None
     if not awaits_canary and (
         (has_remaining_node and backlog.ready_count)
         or find_suspended_node(state, backlog.role)
@@ -176,7 +180,9 @@ def _advance_role(builder: DecisionBuilder, step: PlanStep) -> _Progress:
         admit_next_node(builder, backlog)
         return None
     if any(fleet.nodes[node].role == role for node in fleet.stale) or any(
-        get_role_name(item.start.role) == role and node not in state.deferred_hosts
+        get_role_name(item.start.role) == role
+        and node not in state.deferred_hosts
+        and not (awaits_canary and item.is_suspended and item.has_actions)
         for node, item in state.maintenances.items()
     ):
         return None
@@ -189,6 +195,20 @@ def _advance_role(builder: DecisionBuilder, step: PlanStep) -> _Progress:
     elif builder.observe(actions.SurveyNodes(f"role:{part}", part)):
         return _list_unfinished_nodes(builder, part)
     return None
+
+
+def _release_idle_nodes(builder: DecisionBuilder, backlog: Backlog) -> bool:
+    """A canary waits, possibly for their budget. Return whether one of them leaves or goes on."""
+    state, has_canary = builder.state, builder.operation.soaks.canaries.get(backlog.part)
+    for item in state.maintenances.values():
+        is_idle = item.start.role == backlog.part and (item.is_early or item.is_suspended)
+        if is_idle and may_withdraw(builder, item):
+            withdraw_node(builder, item, "a canary has to wait")
+            return True
+    if not has_canary and find_suspended_node(state, backlog.role):
+        admit_next_node(builder, backlog)  # It has begun its change, so it becomes the canary.
+        return True
+    return False
 
 
 def _list_unfinished_nodes(builder: DecisionBuilder, part: str) -> _Progress:

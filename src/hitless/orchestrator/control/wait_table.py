@@ -4,6 +4,7 @@ import dataclasses
 import heapq
 import math
 
+from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES
 from hitless.orchestrator.model.plan import NodePlan
 from hitless.orchestrator.model.waits import Wait
 
@@ -13,6 +14,7 @@ class WaitTable:
     nodes: dict[str, NodePlan] = dataclasses.field(default_factory=dict)
     waits: dict[str, Wait] = dataclasses.field(default_factory=dict)  # By node.
     timed_count: int = 0  # Of the waits with `until`.
+    drain_count: int = 0  # Of the hosts whose change needs a drain.
     _nodes_by_key: dict[str, dict[str, None]] = dataclasses.field(default_factory=dict)
     _timers: list[tuple[float, str]] = dataclasses.field(default_factory=list)  # A heap.
 
@@ -28,13 +30,16 @@ class WaitTable:
         self.remove_node(node.name)
         self.nodes[node.name], self.waits[node.name] = node, wait
         self._nodes_by_key.setdefault(wait.key, {})[node.name] = None
+        self.drain_count += node.runs_guests and node.strategy in DRAIN_SCOPES
         if wait.until is not None:
             self.timed_count += 1
             heapq.heappush(self._timers, (wait.until, node.name))
 
     def remove_node(self, name: str) -> None:
         if wait := self.waits.pop(name, None):
-            del self.nodes[name], self._nodes_by_key[wait.key][name]
+            node = self.nodes.pop(name)
+            del self._nodes_by_key[wait.key][name]
+            self.drain_count -= node.runs_guests and node.strategy in DRAIN_SCOPES
             self.timed_count -= wait.until is not None
 
     def list_nodes(self, key: str) -> list[str]:

@@ -22,6 +22,14 @@ def is_canary_wave(operation: Operation) -> bool:
 def count_free_slots(builder: DecisionBuilder, *, needs_canary: bool) -> float:
     """Return how many more hosts the current wave may complete."""
     operation = builder.operation
+    free_count = _count_wave_slots(builder, needs_canary=needs_canary)
+    if operation.remaining_reboot_canary_count and not operation.is_analyzed:
+        return min(free_count, operation.remaining_reboot_canary_count)  # No soak limits them.
+    return free_count
+
+
+def _count_wave_slots(builder: DecisionBuilder, *, needs_canary: bool) -> float:
+    operation = builder.operation
     if is_last_wave(operation):
         return math.inf
     free_count = operation.plan.wave_sizes[operation.wave_index] - len(operation.completed_hosts)

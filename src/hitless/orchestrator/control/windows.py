@@ -2,6 +2,7 @@
 
 from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.limits import estimate_change_s
+from hitless.orchestrator.control.withdrawals import may_withdraw
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.plan import NodePlan
@@ -20,7 +21,7 @@ def follow_schedule(builder: DecisionBuilder) -> None:
     """Between two windows the operation is paused. Call it before anything can start."""
     operation, now = builder.operation, builder.now.unix_s
     if not operation.policy.is_scheduled:
-        if not (operation.awaits_finalize or builder.state.is_format_limited()):
+        if not operation.awaits_finalize:
             for maintenance in builder.state.maintenances.values():
                 if maintenance.was_halted and maintenance.start.strategy != "switch":
                     withdraw_if_late(builder, maintenance, operation.window_end, _LATE_DETAIL)
@@ -52,15 +53,7 @@ def withdraw_if_late(
     A drain can be slower than its estimate, and a pause can delay it. A restore is never delayed.
     """
     start, operation = maintenance.start, builder.operation
-    is_restore = maintenance.failure or maintenance.harm or maintenance.is_reversed
-    if (
-        is_restore
-        or maintenance.has_actions
-        or maintenance.is_withdrawn
-        or maintenance.is_suspended
-    ):
-        return
-    if maintenance.operation_id != operation.operation_id:  # A job's, or the replaced upgrade's.
+    if not may_withdraw(builder, maintenance):
         return
     node = NodePlan(start.node, start.role, start.strategy, start.runs_guests)
     if _is_time_reached(builder, deadline - estimate_change_s(operation.plan, node)):

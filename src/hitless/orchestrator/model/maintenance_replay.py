@@ -114,6 +114,8 @@ def apply_to_maintenance(
                 state.operation.automatic_resume_count = 0
         case records.GuestsListed(_, guest_ids):
             maintenance.guest_ids = guest_ids
+            if operation := state.get_unfinished_operation():
+                operation.guest_ids[node] = guest_ids
         case records.NoticeIssued(_, event):
             maintenance.is_announced = event == "started"
         case records.SlotReleased() | records.SlotAcquired():
@@ -132,6 +134,8 @@ def apply_to_maintenance(
             is_rolled_back = result == "completed" and operation and operation.is_rollback
             if (result == "restored" or is_rolled_back) and not maintenance.job:
                 state.unchanged_nodes.add(node)
+                if operation:
+                    operation.soaks.reopened_changes.pop(node, None)
             if result == "completed":
                 _complete_maintenance(state, maintenance)
                 if node in state.deferred_hosts:
@@ -194,3 +198,5 @@ def _complete_maintenance(state: JournalState, maintenance: Maintenance) -> None
         operation.known_blockers[start.node] = start.known_blockers
         if start.strategy != "reboot":
             operation.baselines[start.node] = maintenance.baseline
+        elif operation.remaining_reboot_canary_count:
+            operation.remaining_reboot_canary_count -= 1

@@ -364,9 +364,12 @@ def _reopen_switched_hosts(state: JournalState, operation: Operation, time: floa
         if change := operation.soaks.changes.get(host):
             drop_canary(state, host, time)
             operation.soaks.remove_change(host, change.role)
+            operation.soaks.reopened_changes[host] = change
             operation.completed_hosts.discard(host)
             operation.completed_parts.discard((host, change.role))
             state.completed_releases.pop((host, change.role), None)
+    if operation.wave_index and operation.soaks.reopened_changes:
+        operation.remaining_reboot_canary_count = operation.plan.wave_sizes[0]
 
 
 def _roll_back_hosts(operation: Operation, record: records.HostsRolledBack) -> None:
@@ -375,7 +378,7 @@ def _roll_back_hosts(operation: Operation, record: records.HostsRolledBack) -> N
     requests = {
         node: (Blocker("operator_hold", node, "an operator has rolled it back"),)
         for node in record.nodes
-        if node in soaks.changes
+        if soaks.find_restorable_change(node)
     }
     if record.is_undo:
         operation.rolled_back_hosts.difference_update(record.nodes)

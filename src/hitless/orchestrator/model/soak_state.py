@@ -18,6 +18,10 @@ class SoakState:
     hardware_classes: dict[str, str] = dataclasses.field(default_factory=dict)  # By node.
     # By node, in the order of their completion: its latest completed maintenance.
     changes: dict[str, records.MaintenanceStarted] = dataclasses.field(default_factory=dict)
+    # By host: its switch in place, which `changes` lacks while its postponed reboot is due.
+    reopened_changes: dict[str, records.MaintenanceStarted] = dataclasses.field(
+        default_factory=dict
+    )
     # The following two are by part. A canary is a changed node whose class has not soaked.
     canaries: dict[str, set[str]] = dataclasses.field(default_factory=dict)
     soaked_classes: dict[str, set[str]] = dataclasses.field(default_factory=dict)
@@ -44,7 +48,11 @@ class SoakState:
         hardware_class = self.get_class(change.node)
         return {hardware_class, get_canary_class(hardware_class, change.strategy)}
 
+    def find_restorable_change(self, node: str) -> records.MaintenanceStarted | None:
+        return self.changes.get(node) or self.reopened_changes.get(node)
+
     def add_change(self, start: records.MaintenanceStarted) -> None:
+        self.reopened_changes.pop(start.node, None)
         self.changes.pop(start.node, None)
         self.changes[start.node] = start
         if not self.has_soaked(start.role, start.node, start.strategy):
@@ -53,6 +61,7 @@ class SoakState:
     def remove_change(self, node: str, part: str) -> None:
         """After harm, the node's class needs another canary."""
         self.changes.pop(node, None)
+        self.reopened_changes.pop(node, None)
         self.canaries.get(part, set()).discard(node)
         classes = (self.get_class(node), get_canary_class(self.get_class(node), "reboot"))
         self.soaked_classes.get(part, set()).difference_update(classes)
@@ -78,4 +87,4 @@ class SoakState:
         self.harmed_nodes = {node: self.harmed_nodes[node] for node in self.list_nodes_to_restore()}
 
     def list_nodes_to_restore(self) -> list[str]:
-        return sorted(node for node in self.harmed_nodes if node in self.changes)
+        return sorted(filter(self.find_restorable_change, self.harmed_nodes))

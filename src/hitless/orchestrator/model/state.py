@@ -97,6 +97,8 @@ class Operation:
     completed_hosts: set[str] = dataclasses.field(default_factory=set)
     baselines: dict[str, bytes] = dataclasses.field(default_factory=dict)  # Of completed hosts.
     wave_index: int = 0
+    # Postponed reboots begin after the first wave. This many have to complete before any other.
+    remaining_reboot_canary_count: int = 0
     host_started_at: float = 0  # When the latest host entered maintenance.
     soak_started_at: float | None = None
     soak_s: float = 0  # During which any soak ran, up to `soak_counted_at`.
@@ -138,6 +140,7 @@ class Operation:
     notices: dict[str, list[Interval]] = dataclasses.field(default_factory=dict)
     # By node: why its latest maintenance was withdrawn, until its next one.
     withdrawals: dict[str, records.NodeWithdrawn] = dataclasses.field(default_factory=dict)
+    guest_ids: dict[str, tuple[str, ...]] = dataclasses.field(default_factory=dict)  # At a cordon.
     rolled_back_hosts: set[str] = dataclasses.field(default_factory=set)  # See HostsRolledBack.
     allows_restores: bool = False  # That request is later than the operator's pause.
     # The following belong to a rollback.

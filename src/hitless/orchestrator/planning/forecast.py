@@ -120,6 +120,7 @@ def _forecast_nodes(inputs: ForecastInputs, get_elapsed_s: Callable[[], float]) 
     result = run_with_limit(policy.max_hosts_in_maintenance)
     duration_s, smallest_limit = compute_total_s(result.duration_s), None
     windows, finish_time, window_s = tuple[WindowForecast, ...](), None, policy.window_s
+    follow_calendar = None
     if policy.depends_on_calendar:
         calendar = Calendar(plan, _find_first_window(inputs))
         if policy.is_scheduled and calendar.windows:
@@ -130,8 +131,14 @@ def _forecast_nodes(inputs: ForecastInputs, get_elapsed_s: Callable[[], float]) 
             finish_time = calendar.add_open_time(inputs.unix_s, duration_s)
         else:
             start_time = calendar.add_open_time(inputs.unix_s, before_s)
-            timetable = Timetable(calendar, start_time, inputs.unix_s + (policy.notice_s or 0))
-            windows, finish_time = _forecast_windows(dry_run, timetable, result, after_s)
+
+            def follow_calendar(limit: int) -> tuple[tuple[WindowForecast, ...], float]:
+                limited = replace(dry_run.plan.policy, max_hosts_in_maintenance=limit)
+                run = dataclasses.replace(dry_run, plan=replace(dry_run.plan, policy=limited))
+                timetable = Timetable(calendar, start_time, inputs.unix_s + (policy.notice_s or 0))
+                return _forecast_windows(run, timetable, result, after_s)
+
+            windows, finish_time = follow_calendar(policy.max_hosts_in_maintenance)
     if inputs.needs_smallest_limit:
         smallest_limit = _find_smallest_limit(
             {policy.max_hosts_in_maintenance: result},
@@ -139,6 +146,19 @@ def _forecast_nodes(inputs: ForecastInputs, get_elapsed_s: Callable[[], float]) 
             lambda hosts_s: compute_total_s(hosts_s) <= window_s,
             run_with_limit,
             lambda: get_elapsed_s() < _SEARCH_TIMEOUT_S,
+        )
+    if (
+        smallest_limit
+        and follow_calendar is not None
+        and (finish_time == math.inf or not policy.schedule)
+    ):
+        own_limit = policy.max_hosts_in_maintenance
+        smallest_limit = _find_finishing_limit(
+            range(smallest_limit, max(len(dry_run.plan.nodes), 1) + 1),
+            lambda limit: (
+                (limit >= own_limit and finish_time != math.inf)
+                or follow_calendar(limit)[1] != math.inf
+            ),
         )
     return Forecast(
         duration_s=duration_s,
@@ -156,6 +176,15 @@ def _forecast_nodes(inputs: ForecastInputs, get_elapsed_s: Callable[[], float]) 
         windows=windows,
         finish_time=None if finish_time == math.inf else finish_time,
     )
+
+
+def _find_finishing_limit(limits: range, is_finishing: Callable[[int], bool]) -> int | None:
+    """A duration that fits the window may still not fit beside the blackouts and notices."""
+    if is_finishing(limits[0]):
+        return limits[0]
+    if not is_finishing(limits[-1]):
+        return None
+    return limits[bisect.bisect_left(limits, True, 1, len(limits) - 1, key=is_finishing)]
 
 
 def _find_first_window(inputs: ForecastInputs) -> Interval:

@@ -301,10 +301,12 @@ class Orchestrator:
         changes: Mapping[str, object] | None = None,
         precondition: Precondition = None,
         observed: Observed | None = None,
+        keeps_window: bool = False,
     ) -> None:
         """End the pause. `changes` replaces fields of the policy.
 
-        A window that the operator has chosen keeps its end; the default one starts again.
+        A window that the operator has chosen keeps its end. The default one starts again, unless
+        `keeps_window` is set.
         """
         async with self._run_command(precondition):
             await self._plans.check_blackout_subjects((changes or {}).get("blackouts"))
@@ -328,7 +330,7 @@ class Orchestrator:
             elif changes:
                 self._recorder.submit(apply_policy_changes(operation, changes, now), actor)
             if ends_pause:
-                is_kept = has_new_window or operation.has_explicit_window
+                is_kept = keeps_window or has_new_window or operation.has_explicit_window
                 window_end = operation.window_end if is_kept else self._get_default_window_end()
                 self._recorder.submit(records.Resumed(window_end), actor)
 

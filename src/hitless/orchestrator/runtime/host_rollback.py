@@ -35,8 +35,8 @@ async def roll_back_hosts(
     for name in () if is_undo else names:
         if name in state.maintenances:
             raise RefusedError(f"{name} is in maintenance; repeat the command when that has ended")
-        if name in operation.soaks.changes:
-            scope = DRAIN_SCOPES[state.get_restore_strategy(operation.soaks.changes[name])]
+        if change := operation.soaks.find_restorable_change(name):
+            scope = DRAIN_SCOPES[state.get_restore_strategy(change)]
             ratio = operation.policy.max_throttle_ratios.get(hosts[name].pool, 0)
             guests = (guest for guest in list_guests(hosts[name], scope) if guest.running)
             if found := [

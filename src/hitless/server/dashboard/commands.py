@@ -157,11 +157,15 @@ async def resume_confirmed_operation(call: Call) -> None:
                 "the pause has ended, or its window or blockers have changed; review them"
             )
 
-    operation = get_confirmed_operation(call)
-    # A plain resume would start the default window again.
-    is_kept = operation.has_explicit_window and not operation.needs_new_window(time.time())
-    changes = {} if is_kept and body.window_s is None else {"window_s": _get_window_s(call)}
-    await call.term.orchestrator.resume(actor=call.actor, changes=changes, precondition=check_pause)
+    operation, now = get_confirmed_operation(call), time.time()
+    is_open = operation.has_explicit_window or now < operation.window_end
+    is_kept = is_open and body.window_s is None and not operation.needs_new_window(now)
+    await call.term.orchestrator.resume(
+        actor=call.actor,
+        changes={} if is_kept else {"window_s": _get_window_s(call)},
+        precondition=check_pause,
+        keeps_window=True,  # The operator has confirmed that end.
+    )
 
 
 async def roll_back_confirmed_operation(call: Call) -> None:

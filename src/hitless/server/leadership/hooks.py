@@ -29,11 +29,14 @@ class CommandHooks:
     async def run(self, kind: HookKind, host: str, release: str) -> list[Blocker]:
         state = self._get_state()
         maintenance, operation = state.maintenances.get(host), state.get_unfinished_operation()
+        guest_ids = maintenance.guest_ids if maintenance else None
+        if operation and not maintenance:  # A check after a soak, or during the ramp.
+            guest_ids = operation.guest_ids.get(host)
         environment = {
             **os.environ,
             "HITLESS_HOST": host,
             "HITLESS_RELEASE": release,
-            "HITLESS_GUESTS": "\n".join((maintenance and maintenance.guest_ids) or ()),
+            "HITLESS_GUESTS": "\n".join(guest_ids or ()),
             "HITLESS_TICKET": operation.ticket if operation else "",
         }
         for hook in self._hooks:

@@ -151,7 +151,8 @@ def _change(node: NodeContext) -> None:
 def _require_calendar(node: NodeContext) -> None:
     """A hook, an outage or a takeover may have delayed the node since its admission."""
     maintenance = node.maintenance
-    if node.job or maintenance.is_reversed or not maintenance.follows_calendar(node.operation):
+    is_reverting = maintenance.is_reversed and maintenance.has_actions
+    if node.job or is_reverting or not maintenance.follows_calendar(node.operation):
         return
     if changes.has_started(node):
         return

@@ -74,8 +74,11 @@ class OperationEffects:
                 return await find_returned_hosts(environment)
             case actions.PrestartSuccessors(node):
                 await preparation.prestart_successors(environment, operation, node)
-            case actions.RecordBaseline(node):
-                return await preparation.record_baseline(environment, operation, node)
+            case actions.RecordBaseline(node, part):
+                is_host = self._fleet.backlogs[part].role.runs_guests
+                return await preparation.record_baseline(
+                    environment, operation, node, is_host=is_host
+                )
             case actions.MaintainNode(node, plan):
                 return await self._maintain_node(node, is_adopted=plan is None)
             case actions.SelectDrain():

@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 
 from hitless.orchestrator.control.fleet import FleetCache, FleetReport
 from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.model import records
 from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import NodePlan
@@ -81,7 +82,16 @@ class FleetReporter:
         nodes = self._find_remaining(survey, {})
         return [node.name for node in nodes if node.runs_guests and node.name in survey.statuses]
 
+    def _record_joined_hosts(self, survey: Survey) -> None:
+        """Without a platform in the journal, a host's switch in place would count as its reboot."""
+        for node in self._find_remaining(survey, {}):
+            is_joined = node.name in survey.statuses and node.name not in self._state.platforms
+            if is_joined and node.runs_guests and node.strategy == "reboot":
+                self._environment.recorder.submit(records.PlatformObserved(node.name, "old"))
+
     def _compare(self, survey: Survey, hosts: Mapping[str, Host]) -> dict[str, dict[str, NodePlan]]:
+        if self._fleet.operation.postpones_reboots:
+            self._record_joined_hosts(survey)
         nodes, manifest = self._find_remaining(survey, hosts), self._transition.new.manifest
         remaining: dict[str, dict[str, NodePlan]] = {node.name: {} for node in nodes}
         for role in manifest.roles:

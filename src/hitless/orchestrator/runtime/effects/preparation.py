@@ -18,7 +18,9 @@ async def prestart_successors(environment: Environment, operation: Operation, no
     await call_with_retry(prepare, node)
 
 
-async def record_baseline(environment: Environment, operation: Operation, node: str) -> Baseline:
+async def record_baseline(
+    environment: Environment, operation: Operation, node: str, *, is_host: bool
+) -> Baseline:
     driver = environment.driver
     content = await call_with_retry(lambda: driver.record_baseline(node), node)
     if not operation.rules.tolerates_source_failures:
@@ -26,6 +28,8 @@ async def record_baseline(environment: Environment, operation: Operation, node: 
     known_blockers = (
         *await call_with_retry(lambda: driver.check_node(node, content), node),
         *await call_with_retry(driver.check_cloud),
-        *await environment.run_hooks("check_host", node, operation.plan.source_release),
     )
+    if is_host:
+        release = operation.plan.source_release
+        known_blockers += tuple(await environment.run_hooks("check_host", node, release))
     return Baseline(content, known_blockers)

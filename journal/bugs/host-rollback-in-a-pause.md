@@ -1,0 +1,21 @@
+# `host rollback` in a pause released other hosts, or never started
+
+**Found by** a model-run test, `features/01`, `features/02`, `features/05` and `features/08`.
+
+**Symptom.** A halted host rebooted into the defective release. With one slot, or a reboot to undo, the restore never
+started. Without spare memory it lost its blocker and was not repeated. After the rollback of a chosen canary, drained
+hosts stayed cordoned.
+
+**Cause.** A restore lifts the halt of all drains, which is safe only if the other hosts have left. Harm withdrew them;
+an operator's request did not. A failed restore was repeated only by a resume.
+
+**Fix.** `soaks.revert_regression` withdraws every node that has not begun its change, for an operator's request and for
+any restore in a pause. The restore starts once they have left, and nothing else starts until it ends. A restore that
+cannot drain keeps its blockers, and is repeated every 15 s.
+
+**Cost.** A withdrawn host is drained again later. Each repetition runs the `before_host` hooks.
+
+**Test.** `tests/orchestrator/test_withdrawals.py`.
+
+**Rejected.** A halt for each maintenance. The halted host would keep its slot and its reservations, which the restore
+needs.
