@@ -15,6 +15,6 @@ its destination lists as crashed within ten minutes is a blocker too.
 
 **Cost.** One more listing for each migration. With commands written for 0.3.0, and for libvirt's transient guests, an owner's stop during the copy also pauses.
 
-**Left.** The ten minutes are in the leader's memory. If the leader dies during a manual drain, a loss that its successor finds outside any operation is only in the history.
+**Left.** The ten minutes are in the leader's memory. So is a loss that a new leader finds outside any operation, until it fails the next manual drain; after a second takeover it is only in the history.
 
 **Tests.** `test_lost_guest_pauses_the_upgrade_until_a_resume` and the tests after it; `test_crash_in_a_migration_is_told_from_a_stop` on real libvirt.

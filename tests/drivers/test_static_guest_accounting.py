@@ -16,6 +16,7 @@ from hitless.orchestrator.driver import (
     ReservationRefusedError,
     UnlistedHost,
 )
+from hitless.orchestrator.model.records import MigrationStarted
 from hitless.orchestrator.planning.drain import evacuation
 from hitless.orchestrator.runtime.manual import ManualOperations
 from tests.drivers.hypervisor_mock import Hypervisor
@@ -133,6 +134,17 @@ async def test_lost_guest_fails_a_manual_drain(fleet, start_orchestrator):
     manual = ManualOperations(await start_orchestrator(await fleet.create_driver(1)))
     with pytest.raises(BlockedError, match="guest guest was lost in its migration from node-0"):
         await manual.drain_host("node-0", actor="test")
+
+
+async def test_guest_that_an_interrupted_drain_has_lost_fails_its_repeat(fleet, start_orchestrator):
+    move, driver = await Hypervisor(fleet, "lose").create_move(), await fleet.create_driver(1)
+    orchestrator = await start_orchestrator(driver)
+    await wait_until(lambda: not orchestrator.executor.jobs._may_have_orphans, timeout_s=60)
+    await start_move(driver, move)
+    await orchestrator.environment.recorder.record(MigrationStarted(move, 64))
+    await wait_until(lambda: not orchestrator.state.migrations, timeout_s=60)
+    with pytest.raises(BlockedError, match="guest guest was lost"):
+        await ManualOperations(orchestrator).drain_host("node-0", actor="test")
 
 
 @pytest.mark.parametrize("reason", ["failed", "stopped"])

@@ -80,7 +80,7 @@ class DrainSupport:
         self._is_halted = is_halted
         self._get_waiting_hosts = get_waiting_hosts
         self._require_command = require_command
-        self._lost_guests: list[Blocker] = []  # Only without an operation.
+        self.lost_guests: list[Blocker] = []  # Only without an operation.
         time_us = int(self.clock.get_time() * 1e6)
         self._prefix = f"{self.owner}-{self._recorder.epoch}-{time_us:x}"
         self._counter = itertools.count(1)
@@ -164,13 +164,13 @@ class DrainSupport:
         self._require_command()
 
     def require_no_lost_guest(self) -> None:
-        if self._lost_guests:
-            raise BlockedError(*self._lost_guests)
+        if self.lost_guests:
+            raise BlockedError(*self.lost_guests)
 
     def report_lost_guest(self, blocker: Blocker) -> None:
         """The pause precedes the migration's end in the journal, so no new leader misses both."""
         if self._operation is None:
-            self._lost_guests.append(blocker)
+            self.lost_guests.append(blocker)
         operation = self._recorder.state.get_unfinished_operation()
         if operation and (pause := merge_failures(operation, [Failure((blocker,))])):
             self._recorder.submit(pause)

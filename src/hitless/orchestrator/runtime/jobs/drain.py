@@ -71,9 +71,16 @@ async def rebalance_hosts(environment: Environment) -> None:
     await call_with_retry(rebalance)
 
 
-async def clean_up_migrations(environment: Environment) -> None:
-    """Journal the end of a previous leader's migrations, and release its reservations."""
-    await DrainSupport(environment, None).planner.cancel_orphans()
+async def clean_up_migrations(environment: Environment, lost_guests: list[Blocker]) -> None:
+    """Journal the end of a previous leader's migrations, and release its reservations.
+
+    Appends a blocker to `lost_guests` for each guest that one of them has lost.
+    """
+    support = DrainSupport(environment, None)
+    try:
+        await support.planner.cancel_orphans()
+    finally:
+        lost_guests += support.lost_guests
 
 
 @contextlib.asynccontextmanager

@@ -48,6 +48,7 @@ class JobQueue:
         self._submissions: dict[JobRequest, _Submission] = {}
         self._command_ids = itertools.count(1)
         self._is_closed = False
+        self._lost_guests: list[Blocker] = []  # By a previous leader's drain, and not yet reported.
         self._may_have_orphans = True  # A reservation is not journaled.
 
     async def run_request(
@@ -127,11 +128,14 @@ class JobQueue:
                     self._reply(request)
             case actions.DrainHost(host, request) if request:
                 try:
+                    self._report_lost_guests()
                     await drain.drain_host(environment, host, self._submissions[request].observed)
                 finally:
                     self._discard_checks()
+                self._report_lost_guests()
                 self._reply(request)
             case actions.RebalanceHosts(request=request) if request:
+                self._report_lost_guests()
                 try:
                     await drain.rebalance_hosts(environment)
                 finally:
@@ -150,12 +154,18 @@ class JobQueue:
         elif node in state.deferred_hosts:
             require_no_later_opposite(state, "host defer --undo", node, submission.observed)
 
+    def _report_lost_guests(self) -> None:
+        """A client repeats its drain after a takeover, and must not take it for a success."""
+        if blockers := tuple(self._lost_guests):
+            self._lost_guests.clear()
+            raise BlockedError(*blockers)
+
     async def _scan_nodes(self) -> None:
         observed, state = self._observed, self._state
         try:
             has_planner = state.get_unfinished_operation() or len(observed.running) > 1
             if (state.migrations or self._may_have_orphans) and not has_planner:
-                await drain.clean_up_migrations(self._environment)
+                await drain.clean_up_migrations(self._environment, self._lost_guests)
                 self._may_have_orphans = False
             removed_nodes = await self._environment.driver.list_removed_nodes()
             observed.removed_nodes = frozenset(node.name for node in removed_nodes)
