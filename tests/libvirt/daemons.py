@@ -83,7 +83,8 @@ class Daemons:
         block_until(socket.exists, TIMEOUT_S)
         (definition := self.directory / "web.xml").write_text(
             f"""<domain type='qemu'><name>web</name><uuid>{self.uuid}</uuid>
-            <memory unit='MiB'>64</memory><os><type machine='pc'>hvm</type></os><devices>
+            <memory unit='MiB'>64</memory><os><type machine='pc'>hvm</type></os>
+            <features><acpi/></features><devices>
             <disk type='network'><driver name='qemu' type='qcow2' cache='none'/>
             <source protocol='nbd'><host transport='unix' socket='{socket}'/></source>
             <target dev='vda' bus='virtio'/></disk>

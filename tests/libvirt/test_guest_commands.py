@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.libvirt.daemons import PACKAGES, TIMEOUT_S, Daemons
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 from tests.support.waiting import block_until
 
 SLOW = {"link_mib_per_s": 1}  # The copy then takes about a minute.
@@ -106,3 +107,35 @@ def test_definition_that_a_migration_leaves_is_listed_and_then_removed(daemons):
     daemons.wait_for_end()
     assert daemons.run_virsh("source", "list", "--all", "--name") == ""
     assert daemons.run_virsh("destination", "list", "--autostart", "--name") == "web"
+
+
+@mark_known_issue("libvirt-open-limits")
+def test_guest_with_a_local_disk_is_not_listed_as_migratable(daemons):
+    daemons.start_guest()
+    (path := daemons.directory / "local.raw").write_bytes(bytes(1 << 20))
+    daemons.run_virsh("source", "attach-disk", "web", path, "vdb", "--subdriver", "raw")
+    assert "Unsafe migration" in daemons.run_guests("start")
+    [guest] = daemons.run_guests("list", host="source")["guests"]
+    with expect_known_issue():
+        assert not guest["migratable"]
+
+
+@mark_known_issue("libvirt-open-limits")
+def test_guest_that_is_paused_during_its_copy_stays_paused(daemons):
+    daemons.start_guest()
+    assert daemons.run_guests("start", **SLOW) is None
+    daemons.run_virsh("source", "suspend", "web")
+    daemons.run_virsh("source", "migrate-setspeed", "web", "1000")
+    daemons.wait_for_end()
+    state = daemons.run_virsh("destination", "domstate", "web")
+    with expect_known_issue():
+        assert state == "paused"
+
+
+@mark_known_issue("libvirt-open-limits")
+def test_emulated_guest_of_a_qemu_that_misses_writes_is_not_migratable(daemons):
+    daemons.start_guest()
+    is_affected = "QEMU 7." in daemons.run_virsh("source", "version")
+    [guest] = daemons.run_guests("list", host="source")["guests"]
+    with expect_known_issue():
+        assert not (is_affected and guest["migratable"])
