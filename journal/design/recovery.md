@@ -67,6 +67,9 @@ and the operation ends. It found three bugs:
 - A new leader repeated a backfill on a restored cloud before its first read of the version. Each step of the cloud, and a term's first step on a node, now reads it.
 - A cloud from an earlier attempt's hold passed for the present attempt's activation.
 
+Of the seeds 0 to 2,999, all pass but 2,854. There, a leader on an old disk wrote headers while the six hosts with later ones were silent. That ends in the pause for
+diverged histories, whose remedy the model lacks.
+
 It has the simulated driver only, so it does not cover the schema table or an upgrade of hitless itself. It omits what no version shows: a restore of the cloud alone that
 keeps the version, or that falls into a correction. There, the upgrade goes on without its expansion.
 
