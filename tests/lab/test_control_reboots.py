@@ -31,9 +31,10 @@ def test_no_second_node_reboots_until_the_first_has_its_daemon(tmp_path, file_na
         for path in paths:  # The running daemons do not read it again.
             path.write_text("invalid\n")
 
-        lab.run_hitless("apply --to 2 --soak 0 --yes", expected_code=3)
+        output = lab.run_hitless("apply --to 2 --soak 0 --yes", expected_code=3)
 
-        assert re.search(cause_pattern, str(lab.get_json("status")["blockers"]))
+        status = lab.get_json("status")
+        assert re.search(cause_pattern, str(status["blockers"])), (output, status)
         assert [lab.get_kernel(node.name) for node in nodes] == ["2", "1", "1"]
         assert lab.call_admin_api("GET", "/admin/guests")["items"]
         for path, content in zip(paths, contents, strict=True):
