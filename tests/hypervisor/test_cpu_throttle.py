@@ -1,6 +1,7 @@
 """The throttle stops the chosen threads of a real process, and never leaves one stopped."""
 
-import contextlib
+import os
+import select
 import signal
 import subprocess
 import sys
@@ -10,7 +11,7 @@ import pytest
 
 from hitless_cloud.linux import ptrace
 from hitless_cloud.services.hypervisor.qemu.throttle import CpuThrottle
-from tests.support.waiting import block_until
+from tests.support.waiting import block_until, wait_until
 
 PROGRAM = """
 import sys, threading
@@ -25,6 +26,15 @@ import sys
 from hitless_cloud.linux import ptrace
 with ptrace.suspend_thread(int(sys.argv[1])):
     sys.stdin.read()
+"""
+OWNER = """
+import asyncio, sys
+from hitless_cloud.services.hypervisor.qemu.throttle import CpuThrottle
+async def main():
+    throttle = CpuThrottle(int(sys.argv[1]), [int(sys.argv[2])], 0.4)
+    throttle.start()
+    await asyncio.sleep(600)
+asyncio.run(main())
 """
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
 
@@ -58,19 +68,27 @@ def test_thread_continues_when_its_tracer_is_killed(process):
     block_until(lambda: read_status(process.thread_id, "State") == "S", 60)
 
 
-def test_throttle_repeats_its_stops_until_it_is_stopped(process, monkeypatch):
-    states, suspend_thread = [], ptrace.suspend_thread
+def test_throttle_repeats_its_stops_beside_a_stopped_owner_and_ends_with_it(process):
+    command = [sys.executable, "-c", OWNER, str(process.pid), str(process.thread_id)]
+    with subprocess.Popen(command, **PIPES) as owner:
+        try:
+            block_until(lambda: read_status(process.thread_id, "State") == "t", 60)
+            owner.send_signal(signal.SIGSTOP)
+            for state in "StStSt":
+                block_until(lambda x=state: read_status(process.thread_id, "State") == x, 60)
+            tracer_pid = block_until(lambda: int(read_status(process.thread_id, "TracerPid")), 60)
+            tracer = os.pidfd_open(tracer_pid)
+        finally:
+            owner.kill()
+    assert select.select([tracer], [], [], 60)[0]
+    os.close(tracer)
+    assert read_status(process.thread_id, "TracerPid") == "0"
 
-    @contextlib.contextmanager
-    def record_state(thread_id):
-        with suspend_thread(thread_id):
-            states.append(read_status(thread_id, "State"))
-            yield
 
-    monkeypatch.setattr(ptrace, "suspend_thread", record_state)
+async def test_throttle_ends_when_it_is_stopped(process):
     throttle = CpuThrottle(process.pid, [process.thread_id], 0.4)
     throttle.start()
-    block_until(lambda: len(states) >= 3, 60)
+    tracer_pid = await wait_until(lambda: int(read_status(process.thread_id, "TracerPid")), 60)
     throttle.stop()
-    block_until(lambda: read_status(process.thread_id, "TracerPid") == "0", 60)
-    assert set(states) == {"t"}
+    await wait_until(lambda: not Path(f"/proc/{tracer_pid}").exists(), 60)
+    assert read_status(process.thread_id, "TracerPid") == "0"
