@@ -13,7 +13,7 @@ Five seconds after the abort it fired again, and QEMU failed the assertion `ram_
 | `SIGSTOP`, as for process guests | It stops QEMU's copy too. |
 | `stop` and `cont` | Each drains the disk and purges the network queues, and races with the migration's own stop. |
 | `cpu.max` | A host need not have the controller, and the limit would outlive the hypervisor. |
-| A thread of the hypervisor | The first fix. A model-run test (`guests2`) stopped the hypervisor, and the guest stayed frozen for as long. |
+| A thread of the hypervisor | The first fix. A model-run test (`guests2`) stopped the hypervisor, and the guest stayed frozen for 3.6 s, until the node agent had replaced it. |
 | `dirty-limit` | It needs KVM's dirty ring. |
 
 **Cost.** A thread that is stopped while it holds QEMU's global lock delays the guest's devices for 10 ms. A host that forbids `ptrace` logs a warning and does not throttle. KVM is not tested.

@@ -168,3 +168,17 @@ def test_copy_ends_only_after_one_host_has_ruled_out_the_switch(events):
             is_ruled_out |= status == "aborted" and (host == "source" or reason == "cancelled")
         assert (row.phase == "aborted") == is_ruled_out
         assert is_ruled_out or not (row.source_finished or row.destination_finished)
+
+
+@mark_known_issue("deleted-guest-and-lost-destination")
+async def test_deleted_guest_ends_its_migration_to_an_unreachable_destination(fleet):
+    await fleet.begin_copy()
+    await lose_hosts(fleet, "destination", timeout_s=3600)
+    (await fleet.cloud.client.delete(f"/v1/servers/{fleet.guest_id}")).raise_for_status()
+    for status in ("aborted", "finished"):  # The source has destroyed the guest first.
+        await report_guest(fleet.source, fleet.guest_id, "exited", "move", status)
+
+    await lose_hosts(fleet)
+
+    with expect_known_issue():
+        assert await fleet.get_state() == "aborted"
