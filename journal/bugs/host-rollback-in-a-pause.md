@@ -11,7 +11,9 @@ an operator's request did not. A failed restore was repeated only by a resume.
 
 **Fix.** `soaks.revert_regression` withdraws every node that has not begun its change, for an operator's request and for
 any restore in a pause. The restore starts once they have left, and nothing else starts until it ends. A restore that
-cannot drain keeps its blockers, and is repeated every 15 s.
+cannot drain keeps its blockers, and is repeated every 15 s. The failure of a migration check that the restore
+interrupts is ignored. The test of that showed another host starting between the end of a chosen canary's restore and
+its next observation, so a rolled-back host now keeps its turn until then.
 
 **Cost.** A withdrawn host is drained again later. Each repetition runs the `before_host` hooks.
 
@@ -19,3 +21,7 @@ cannot drain keeps its blockers, and is repeated every 15 s.
 
 **Rejected.** A halt for each maintenance. The halted host would keep its slot and its reservations, which the restore
 needs.
+
+**Open.** Seed 115 of `run_campaign` in `tests/orchestrator/test_random_host_rollbacks.py` fails before and after this
+fix. In a full fleet, one restored host stays cordoned after an outage, while a second restore needs its memory. The
+upgrade stays paused with `insufficient_capacity`.

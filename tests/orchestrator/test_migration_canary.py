@@ -15,6 +15,7 @@ from tests.orchestrator.test_canaries import (
     set_loss,
     wait_for_reversal,
 )
+from tests.orchestrator.test_host_rollback import request_rollback, wait_for_waiting_hosts
 
 REBOOTING = {"reboot_required_ranges": [[0, 7]]}
 
@@ -149,3 +150,17 @@ async def test_drains_that_wait_or_are_postponed_need_the_check(
         assert [item.subject for item in status.blockers] == ["host-0/guest.migration"]
         assert set(list_touched_nodes(cloud, "host")) == {"host-0"}
         assert checks.calls == [("host-0", cloud.hosts[1:])]
+
+
+@on_virtual_loop
+async def test_check_of_a_canary_that_is_rolled_back_meanwhile_pauses_nothing(checks):
+    checks.results.append("precondition_failed")  # The restore has cordoned the host.
+    async with Cloud(fleet=REBOOTING) as cloud:
+        await cloud.apply(soak_s=60, canary_hosts=("host-0",))
+        await cloud.wait_until(lambda: checks.calls, interval_s=1)
+        await request_rollback(cloud, ["host-0"])
+        await wait_for_waiting_hosts(cloud, ["host-0"])
+        assert cloud.list_pause_reasons() == {"host_waiting"}
+        await request_rollback(cloud, ["host-0"], is_undo=True)
+        await cloud.wait_for_state("ready_to_finalize")
+        assert [host for host, _ in checks.calls] == ["host-0"] * 2

@@ -160,7 +160,8 @@ class FleetCache:
     def has_returning_node(self, part: str) -> bool:
         """Whether a node has left maintenance, and may rejoin the backlog once it is observed."""
         nodes = self.attempted_nodes.intersection(self.stale) - self.operation.retries.keys()
-        return any(part in self.remaining.get(node, ()) for node in nodes)
+        is_rolled_back = not nodes.isdisjoint(self.operation.rolled_back_hosts)
+        return is_rolled_back or any(part in self.remaining.get(node, ()) for node in nodes)
 
     def invalidate_node(self, node: str) -> None:
         self.min_revisions[node] = self.advance_revision()

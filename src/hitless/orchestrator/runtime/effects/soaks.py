@@ -110,6 +110,8 @@ class SoakChecks:
         if not names:
             return True
         blockers = await call_with_retry(lambda: self._driver.check_migration(host, names))
+        if blockers and host in self._operation.rolled_back_hosts:
+            return False  # Its restore has cordoned it, or changed its release.
         if any(item.reason == "guest_probe_failed" for item in blockers or ()):
             # An unreachable canary proves nothing about the release.
             await call_with_retry(lambda: self._environment.nodes.get_status(host), host)
