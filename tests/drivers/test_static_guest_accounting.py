@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from hitless.drivers.static.guests import audit as audit_module
 from hitless.drivers.static.guests import hosts as hosts_module
 from hitless.drivers.static.guests import migrations as migrations_module
 from hitless.orchestrator.driver import (
@@ -33,7 +34,7 @@ COPY = {"id": "guest", "memory_mib": 64}
 def clock(monkeypatch):
     """Adds `offset_s` to the time of the listings and of the migrations' deadlines."""
     clock = SimpleNamespace(offset_s=0, monotonic=lambda: time.monotonic() + clock.offset_s)
-    for module in (hosts_module, migrations_module):
+    for module in (audit_module, hosts_module, migrations_module):
         monkeypatch.setattr(module, "time", clock)
     return clock
 
@@ -220,13 +221,67 @@ async def test_reboot_that_would_start_a_second_copy_is_refused(fleet, elect_lea
         await (await elect_leader()).prepare_reboot("node-0")
 
 
-async def test_guest_that_crashes_after_its_migration_is_named(fleet, elect_leader):
-    hypervisor = Hypervisor(fleet, "switch")
+@pytest.mark.parametrize("owner", ["operator", "upgrade"])
+async def test_outdated_listing_permits_no_boot_of_a_guest(fleet, elect_leader, owner):
+    hypervisor, driver = Hypervisor(fleet), await elect_leader()
+    hypervisor.extend_listing("node-0", stopped_guests=[{"id": "guest", "starts_at_boot": True}])
+    await driver.restore_cordons({"node-1": frozenset([owner])})
+    await driver.list_hosts({})
+    hypervisor.set_defect("list", "node-1", "fail")
+    with pytest.raises(BlockedError, match="which may run on node-1"):
+        await driver.prepare_reboot("node-0")
+
+
+async def test_rebooting_host_blocks_only_the_guests_that_its_boot_starts(fleet, elect_leader):
+    hypervisor, driver = Hypervisor(fleet), await elect_leader()
+    hypervisor.extend_listing("node-1", stopped_guests=[{"id": "guest", "starts_at_boot": True}])
+    await driver.restore_cordons({"node-1": frozenset(["upgrade"])})
+    for _ in range(2):
+        await driver.prepare_reboot("node-1")
+    hypervisor.set_defect("list", "node-1", "fail")
+    hypervisor.extend_listing("node-0", stopped_guests=[{"id": "guest", "starts_at_boot": True}])
+    with pytest.raises(BlockedError, match="also starts at the boot of node-1"):
+        await driver.prepare_reboot("node-0")
+    hypervisor.extend_listing("node-0", stopped_guests=[{"id": "other", "starts_at_boot": True}])
+    await driver.prepare_reboot("node-0")
+    await driver.uncordon("node-1", "upgrade")
+    await driver.restore_cordons({"node-1": frozenset(["upgrade"])})
+    with pytest.raises(BlockedError, match="which may run on node-1"):
+        await driver.prepare_reboot("node-0")
+
+
+async def migrate_and_stop_guest(hypervisor, elect_leader):
     move, driver = await hypervisor.create_move(), await elect_leader()
     await start_move(driver, move)
     await wait_for_outcome(driver, move)
     with hypervisor.edit() as state:
         state["guests"].clear()
+    return driver
+
+
+@pytest.mark.parametrize("starts_at_boot", [True, False])
+async def test_reboot_does_not_erase_a_crash(fleet, elect_leader, clock, starts_at_boot):
+    hypervisor = Hypervisor(fleet, "switch")
+    driver = await migrate_and_stop_guest(hypervisor, elect_leader)
+    crashed = {"id": "guest", "has_crashed": True, "starts_at_boot": starts_at_boot}
+    hypervisor.extend_listing("node-1", stopped_guests=[crashed])
+    await driver.prepare_reboot("node-1")
+    hypervisor.extend_listing("node-1", stopped_guests=[])
+    if starts_at_boot:
+        hypervisor.add_guest("guest", "node-1")
+    await driver.get_host("node-1")
+    [blocker] = await driver.check_cloud()
+    assert "has crashed on node-1" in blocker.detail
+    clock.offset_s = 61
+    assert len(await driver.check_cloud()) == (0 if starts_at_boot else 1)
+    hypervisor.add_guest("guest", "node-1")
+    await driver.get_host("node-1")
+    assert await driver.check_cloud() == []
+
+
+async def test_guest_that_crashes_after_its_migration_is_named(fleet, elect_leader):
+    hypervisor = Hypervisor(fleet, "switch")
+    driver = await migrate_and_stop_guest(hypervisor, elect_leader)
     crashed = [{"id": name, "has_crashed": True} for name in ("guest", "unrelated")]
     hypervisor.extend_listing("node-1", stopped_guests=crashed)
     await driver.get_host("node-1")

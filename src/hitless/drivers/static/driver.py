@@ -37,6 +37,7 @@ from hitless.orchestrator.driver import (
     SchemaProgress,
     UnlistedHost,
 )
+from hitless.orchestrator.model.cordons import MAINTENANCE_OWNERS
 from hitless.placement.model import Host
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.configuration import load_toml
@@ -286,6 +287,8 @@ class StaticDriver:
     async def uncordon(self, node: str, owner: str, *, preferred: bool | None = None) -> None:
         if preferred is not None:
             await self._change_preferred(lambda s: s | {node} if preferred else s - {node})
+        if owner in MAINTENANCE_OWNERS:
+            self._audit.discard_boot(node)
         await self._cordons.uncordon(node, owner)
 
     async def set_preferred(self, hosts: Collection[str]) -> None:
@@ -298,6 +301,7 @@ class StaticDriver:
 
     async def prepare_reboot(self, node: str) -> None:
         """`cordon` has already waited for ROLE.drain."""
+        self._audit.discard_boot(node)
         await self._load_inventory()
         if self._hosts.has_guests(node):
             if blockers := await self._check_listing(node):
@@ -306,10 +310,7 @@ class StaticDriver:
             if guests := host.guests + host.incoming:
                 detail = f"still has {len(guests)} guests, such as {guests[0].guest_id}"
                 raise BlockedError(Blocker("step_failed", node, detail))
-            if blockers := await self._audit.find_boot_conflicts(
-                node, list(self._store.state.nodes)
-            ):
-                raise BlockedError(*blockers)
+            await self._audit.permit_boot(node, list(self._store.state.nodes))
 
     async def list_hosts(self, known_revisions: Mapping[str, int]) -> dict[str, Host | None]:
         await self._load_inventory()

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import math
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
@@ -49,6 +49,7 @@ class Hosts:
         self._refreshes: dict[str, _Refresh] = {}
         self._described: dict[str, Host] = {}
         self.tasks = TaskSet()
+        self.on_listing: Callable[[str, Listing], None] = lambda name, listing: None
 
     def has_guests(self, name: str) -> bool:
         commands, record = self._guest_store.commands, self._store.state.nodes.get(name)
@@ -96,15 +97,14 @@ class Hosts:
         names = [
             name
             for name in filter(self.has_guests, names)
-            if set(self._store.state.nodes[name].cordons).isdisjoint(MAINTENANCE_OWNERS)
-            or not self.has_listed(name)
+            if not (self.is_in_maintenance(name) and self._results.get(name, _NO_RESULT).listing)
         ]
         await self.update_listings(names, is_urgent=True)
         return [name for name in names if self._results.get(name, _NO_RESULT).failure]
 
-    def has_listed(self, name: str) -> bool:
-        """Whether this leader has ever known the guests of `name`."""
-        return not self.has_guests(name) or self._results.get(name, _NO_RESULT).listing is not None
+    def is_in_maintenance(self, name: str) -> bool:
+        record = self._store.state.nodes.get(name)
+        return record is not None and not set(record.cordons).isdisjoint(MAINTENANCE_OWNERS)
 
     def get_listings(self) -> dict[str, Listing]:
         """Return those of the hosts whose latest command has succeeded."""
@@ -187,6 +187,8 @@ class Hosts:
         # A slow command must not replace the output of a later one.
         if self._results.get(name, _NO_RESULT).started_s <= started_s:
             self._results[name] = result
+            if result.listing and not result.failure:
+                self.on_listing(name, result.listing)
 
 
 def _convert_guests(listing: Listing, pool: str) -> tuple[Guest, ...]:
