@@ -36,7 +36,7 @@ def answer_request(state, name, request):
         ]
         extras = state["listings"].get(request["host"], {})
         return extras | {"memory_mib": 1024, "guests": guests + extras.get("guests", [])}
-    key = request["migration_id"]
+    key, state["requests"][name] = request["migration_id"], request
     if name == "start":
         state["running"][key] = request
         state["starts"].append(request["guest_id"])
@@ -63,7 +63,10 @@ class Hypervisor:
 
     def __init__(self, fleet, outcome="", **keys):
         self._path = fleet.directory / "hypervisor.json"
-        empty = {name: {} for name in ("guests", "running", "defects", "observation", "listings")}
+        empty = {
+            name: {}
+            for name in ("guests", "running", "defects", "observation", "listings", "requests")
+        }
         self._path.write_text(json.dumps(empty | {"starts": [], "outcome": outcome}))
         names = ("list", "start", "observe", "cancel")
         commands = {n: [sys.executable, "-S", __file__, str(self._path), n] for n in names}

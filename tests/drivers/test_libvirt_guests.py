@@ -78,6 +78,7 @@ def test_listing_has_the_running_guests_and_tells_which_can_migrate(hosts):
     listing = msgspec.json.decode(result.stdout, type=Listing)
     assert listing.memory_mib == 12 << 10
     assert {guest.memory_mib for guest in listing.guests} == {129}
+    assert {guest.persistent for guest in listing.guests} == {True}
     assert {guest.id: guest.migratable for guest in listing.guests} == {
         f"--help $(id) é/{UUID.format(1)}": True,
         f"gpu/{UUID.format(2)}": False,
@@ -96,6 +97,13 @@ def test_listing_for_hitless_0_3_0_has_only_its_keys(hosts, monkeypatch):
     monkeypatch.delitem(ENVIRONMENT, "HITLESS_GUEST_API")
     listing = json.loads(run_guests(hosts, "list", {"host": "source"}).stdout)
     assert listing.keys() == {"memory_mib", "guests", "migration_mib_per_s"}
+    assert listing["guests"][0].keys() == {"id", "memory_mib", "migratable"}
+
+
+@pytest.mark.parametrize("fields", [{}, {"persistent": True}, {"persistent": False}])
+def test_guest_that_no_host_defines_was_deleted_only_if_it_was_persistent(hosts, fields):
+    reply = json.loads(run_guests(hosts, "observe", build_request(9) | fields).stdout)
+    assert reply.get("reason") == ("stopped" if fields.get("persistent") else None)
 
 
 @pytest.mark.parametrize("index", [5, 9])

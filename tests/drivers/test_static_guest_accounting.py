@@ -160,6 +160,16 @@ async def test_next_leader_knows_whether_the_guest_was_lost(fleet, elect_leader,
     assert isinstance(migration, LostMigration) == (reason == "failed")
 
 
+@pytest.mark.parametrize("fields", [{}, {"persistent": True}, {"persistent": False}])
+async def test_observe_gets_the_persistent_flag_only_if_it_was_listed(fleet, elect_leader, fields):
+    hypervisor = Hypervisor(fleet, "lose")
+    move, driver = await hypervisor.create_move(**fields), await elect_leader()
+    await start_move(driver, move)
+    await wait_for_outcome(driver, move)
+    with hypervisor.edit() as state:
+        assert state["requests"]["observe"] == state["requests"]["start"] | fields
+
+
 async def test_guest_that_stops_before_its_start_is_not_lost(fleet, elect_leader):
     hypervisor = Hypervisor(fleet)
     move, driver = await hypervisor.create_move(), await elect_leader()

@@ -84,6 +84,17 @@ def test_crash_in_a_migration_is_told_from_a_stop(daemons, has_crashed):
     assert [guest["has_crashed"] for guest in stopped_guests] == [True] * has_crashed
 
 
+def test_crash_of_a_transient_guest_is_no_stop_beside_an_old_definition(daemons):
+    daemons.start_guest(is_persistent=False)
+    (path := daemons.directory / "old.xml").write_text(
+        f"""<domain type='qemu'><name>web</name><uuid>{daemons.uuid}</uuid>
+        <memory unit='MiB'>64</memory><os><type machine='pc'>hvm</type></os></domain>"""
+    )
+    daemons.run_virsh("destination", f"define {path}; start web; destroy web")
+    daemons.run_virsh("source", "destroy", "web")  # It leaves as little as a crash does.
+    assert "reason" not in daemons.wait_for_end(persistent=False)
+
+
 def test_failure_during_the_copy_has_the_error_of_libvirt(daemons):
     daemons.start_guest()
     assert daemons.run_guests("start", **SLOW) is None

@@ -39,6 +39,7 @@ class ListedGuest(Strict, frozen=True):
     group: _Text = ""
     group_scope: Literal["host", "rack"] = "host"
     dirty_mib_per_s: _Amount | None = None
+    persistent: bool | None = None
 
 
 class StoppedGuest(Strict, frozen=True):

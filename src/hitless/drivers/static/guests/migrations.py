@@ -60,6 +60,7 @@ class Migrations:
         self._progress_times: dict[str, float] = {}
         self._failures: dict[str, str] = {}
         self._start_deadlines: dict[str, float] = {}
+        self._persistent_flags: dict[str, bool] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
 
     async def reserve(self, moves: Sequence[Move], cordon: str | None) -> bool:
@@ -120,6 +121,10 @@ class Migrations:
             migration = replace(record.migration, state="running", link_mib_per_s=link_mib_per_s)
             record = replace(record, migration=migration, max_throttle_ratio=throttle_ratio)
             state.migrations[migration_id] = record
+        if listing := self._hosts.get_listings().get(migration.move.source):
+            for guest in listing.guests:
+                if guest.id == migration.move.guest_id and guest.persistent is not None:
+                    self._persistent_flags[migration_id] = guest.persistent
         task = self._tasks[migration_id] = self._hosts.tasks.spawn_isolated(self._run_start(record))
         await asyncio.shield(task)
 
@@ -217,23 +222,20 @@ class Migrations:
             self._copied_mib.pop(key, None)
             self._progress_times.pop(key, None)
             self._start_deadlines.pop(key, None)
+            self._persistent_flags.pop(key, None)
 
     async def _observe(self, record: MigrationRecord) -> dict[str, Any] | None:
         """Return the changed fields of the migration once it has finished."""
-        move, commands, request = (
-            record.migration.move,
-            self._get_commands(),
-            _build_request(record),
-        )
+        move, commands = record.migration.move, self._get_commands()
         key, observed_s = move.migration_id, time.monotonic()
-        observation = await self._runner.query(commands, "observe", request, Observation)
+        observation = await self._run_observe(record)
         if observation.copied_mib > self._copied_mib.get(key, 0):
             self._progress_times[key] = time.monotonic()
         self._copied_mib[key] = max(observation.copied_mib, self._copied_mib.get(key, 0))
         is_diverging = self._copied_mib[key] > commands.max_copy_ratio * record.guest.memory_mib
         if observation.running:
             if record.is_cancelled or is_diverging:
-                await self._runner.run(commands, "cancel", request)
+                await self._runner.run(commands, "cancel", _build_request(record))
             if observed_s - self._progress_times.get(key, observed_s) > _STALL_TIMEOUT_S:
                 raise CommandError(
                     f"it has copied nothing to {move.destination} for over {_STALL_TIMEOUT_S:g} s;"
@@ -278,8 +280,7 @@ class Migrations:
         """Return the outcome of a migration whose guest neither of its hosts lists."""
         move, cause = record.migration.move, record.migration.detail or observation.detail
         if observation.reason != "stopped":  # Its owner may have stopped it since.
-            commands, request = self._get_commands(), _build_request(record)
-            observation = await self._runner.query(commands, "observe", request, Observation)
+            observation = await self._run_observe(record)
         if observation.running:
             return None
         if observation.reason == "stopped":
@@ -297,6 +298,12 @@ class Migrations:
         cause = (cause or observation.detail)[:_MAX_DETAIL_LENGTH]
         detail = ": ".join(filter(None, ("the guest runs on no host", cause)))
         return {"state": "aborted", "reason": "failed", "detail": detail}
+
+    async def _run_observe(self, record: MigrationRecord) -> Observation:
+        request, key = _build_request(record), record.migration.move.migration_id
+        if key in self._persistent_flags:
+            request["persistent"] = self._persistent_flags[key]
+        return await self._runner.query(self._get_commands(), "observe", request, Observation)
 
     def _get_commands(self) -> GuestCommands:
         commands = self._store.commands
