@@ -12,8 +12,8 @@ change the step that has failed. After the commit the cloud is on the new releas
 starts an ordinary one, in one commit. The replay derives `pending_contract_steps` from the finished plan; they outlast
 a rollback, and every later release must run them.
 
-**Cost.** No new record. The report calls the first upgrade finalized, with its failed step unfinished. A restore of a
-backup from before the correction forgets the pending steps.
+**Cost.** No new record. The report calls the first upgrade finalized, with its failed step unfinished. For a restore, see
+[its own entry](restore-and-pending-contract-steps.md).
 
 **Tests.** `test_correction_runs_the_contract_step_that_has_failed`,
 `test_correction_replaces_a_step_that_fails_after_an_early_boundary`.

@@ -206,3 +206,26 @@ async def test_correction_replaces_a_step_that_fails_after_an_early_boundary(mon
         await cloud.finalize()
         await cloud.wait_for_state("finalized")
         cloud.assert_settled(FIX)
+
+
+@on_virtual_loop
+async def test_node_switch_restores_no_node_after_the_boundary(monkeypatch):
+    fail_schema_steps(monkeypatch, "2", "migrate")
+    async with Cloud() as cloud:
+        change_manifests(cloud, ["2"], rollback_ends_at="role:control")
+        await cloud.apply(finalize=True)
+        assert not (await cloud.wait_for_state("paused")).can_roll_back
+        with pytest.raises(RefusedError, match="cannot be rolled back"):
+            await ManualOperations(cloud.orchestrator).switch_node("control-0", "1", actor=ACTOR)
+        assert list_releases(cloud, "control") == ["2"] * 3
+
+
+@on_virtual_loop
+async def test_correction_refuses_the_last_node_of_the_source_release_as_its_canary():
+    async with create_cloud() as cloud:
+        change_manifests(cloud, ("2", FIX), rollback_ends_at="role:host")
+        await hold_upgrade(cloud)
+        [last] = (host for host in cloud.hosts if cloud.world.nodes[host].release == "1")
+        with pytest.raises(RefusedError, match="choose another canary"):
+            await cloud.apply(FIX, canary_hosts=(last,))
+        await hold_upgrade(cloud, FIX, canary_hosts=(min(set(cloud.hosts) - {last}),))

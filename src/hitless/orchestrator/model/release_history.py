@@ -15,7 +15,7 @@ def start_upgrade(state: JournalState, plan: Plan) -> None:
     state.bundle_digests[release] = plan.bundle_digest
     state.rolled_back_releases.difference_update(plan.list_releases())
     if not is_hitless_release(release):
-        state.cloud_release = plan.source_release
+        _set_cloud_release(state, plan.source_release)
         state.postponed_hosts.clear()
 
 
@@ -25,7 +25,7 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
     state.has_stale_driver_state = False
     if is_hitless_release(plan.target_release):
         return
-    state.cloud_release = plan.target_release
+    _set_cloud_release(state, plan.target_release)
     if not operation.is_rollback:
         state.pending_contract_steps = operation.list_unfinished_contract_steps()
     else:
@@ -37,7 +37,7 @@ def finish_operation(state: JournalState, operation: Operation) -> None:
 
 
 def replace_history(state: JournalState, fleet: FleetHeader) -> None:
-    state.cloud_release = fleet.cloud_release
+    _set_cloud_release(state, fleet.cloud_release)
     for name, release in fleet.releases.items():
         if release.digest:
             state.bundle_digests[name] = release.digest
@@ -56,5 +56,24 @@ def end_recovery(state: JournalState, release: str, digest: str) -> None:
         state.bundle_digests[release] = digest
     elif release != state.cloud_release:
         state.bundle_digests.pop(release, None)
-    state.cloud_release = release
+    _set_cloud_release(state, release)
     state.rolled_back_releases.discard(release)
+
+
+def list_recovered_steps(state: JournalState, plan: Plan) -> list[str]:
+    """Return the started schema steps of an adopted upgrade: the backup's, then the headers'."""
+    if not state.is_restored:
+        return []
+    releases, backup = (*plan.replaced_releases, plan.target_release), state.discarded_operation
+    names = {step.subject: step.name for step in plan.steps if step.kind in ("expand", "migrate")}
+    journaled = state.attempted_steps if backup and backup.newer_release in releases else {}
+    runs = (r for r in state.recovery.schema_runs or () if r.release in releases)
+    return [
+        *(name for name in journaled if name in names.values()),
+        *(names[run.step] for run in runs if run.step in names and not run.is_retained),
+    ]
+
+
+def _set_cloud_release(state: JournalState, release: str) -> None:
+    if release != state.cloud_release:  # The pending steps are those of the previous release.
+        state.cloud_release, state.pending_contract_steps = release, ()

@@ -184,7 +184,7 @@ def _start_operation(
                 state.platforms[node] = "changing"
         state.earlier_reboots = dict(state.pending_reboots)
         state.installed_releases.clear()
-        state.attempted_steps.clear()
+        state.attempted_steps = dict.fromkeys(release_history.list_recovered_steps(state, plan))
         state.completed_releases.clear()
         state.unchanged_nodes = {node.name for node in plan.nodes}
     elif is_replacement:

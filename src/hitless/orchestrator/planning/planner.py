@@ -14,7 +14,7 @@ from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import ComponentPlan, NodePlan, Plan, PlanStep, StepKind
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.transition import Transition
-from hitless.orchestrator.planning.replacement import has_same_platform
+from hitless.orchestrator.planning.replacement import has_same_platform, list_completed_steps
 from hitless.orchestrator.planning.service_order import (
     order_contract_steps,
     order_reversible_steps,
@@ -41,6 +41,10 @@ def build_plan(
     if manifest.is_patch_of(transition.old.manifest):
         # The steps lead to that format, and the cloud has it already.
         manifest = remove_schema_steps(manifest, pending_contract_steps)
+    elif pending_contract_steps:  # A correction without `cloud_format_version`.
+        completed = list_completed_steps(transition.old.manifest, pending_contract_steps)
+        due = {step.name for step in manifest.schema_steps} - {step.name for step in completed}
+        manifest = remove_schema_steps(manifest, due)
     host_names = {node.name for node in nodes if node.runs_guests}
     canary_hosts = tuple(host for host in policy.canary_hosts if host not in changed_hosts)
     if unknown := sorted(set(canary_hosts) - host_names):

@@ -1,5 +1,6 @@
 """Decides whether a corrected release can replace the target of an unfinished upgrade."""
 
+import itertools
 import re
 from collections.abc import Collection, Iterable, Iterator
 
@@ -7,8 +8,10 @@ import msgspec
 
 from hitless.orchestrator.model.state import JournalState
 from hitless.orchestrator.model.transition import Transition
+from hitless.orchestrator.planning.service_order import order_contract_steps
 from hitless.protocol.bundle import MANIFEST_PATH, Bundle
-from hitless.protocol.manifest import SchemaStep
+from hitless.protocol.headers import SchemaRun
+from hitless.protocol.manifest import Manifest, SchemaStep
 
 _BUNDLE_PATH = re.compile(r"\{bundle\}/([^\s\"';:|&*?)]+)")
 _MAX_PATH_COUNT = 5  # In one message.
@@ -51,6 +54,8 @@ def find_replacement_problems(state: JournalState, transition: Transition) -> It
 
 def find_contract_problems(transition: Transition, pending_steps: Collection[str]) -> Iterator[str]:
     """Yield why `transition.new` would not complete the contract of the running release."""
+    if not pending_steps:
+        return
     old, new = transition.old.manifest, transition.new.manifest
     declared = {step.name for step in new.schema_steps if step.phase == "contract"}
     if names := [name for name in pending_steps if name not in declared]:
@@ -58,11 +63,47 @@ def find_contract_problems(transition: Transition, pending_steps: Collection[str
             f"it lacks the contract steps {names}, which release {old.release} has not completed"
             " (declare each, with a corrected file or command)"
         )
-    elif pending_steps and old.cloud_format_version and not new.is_patch_of(old):
+    elif old.cloud_format_version and not new.is_patch_of(old):
         yield (
             f"the contract of release {old.release} is incomplete, so it needs a correction with"
             f" cloud_format_version {old.cloud_format_version} first"
         )
+    elif not new.is_patch_of(old):  # The plan skips these by name, so none may be a new step.
+        declared_steps = {step.name: step for step in new.schema_steps}
+        for step in list_completed_steps(old, pending_steps):
+            if (own := declared_steps.get(step.name)) and (
+                describe_step(transition.new, own) != describe_step(transition.old, step)
+            ):
+                yield (
+                    f"it changes the schema step {step.name}, which release {old.release} has"
+                    " completed (keep or omit that step, and add one that corrects it)"
+                )
+    if new.reboot and has_same_platform(transition.new, transition.old):
+        yield (
+            f"it repeats the table `reboot` of release {old.release}, whose platform a rollback"
+            " would undo (omit that table)"
+        )
+
+
+def list_completed_steps(running: Manifest, pending_steps: Collection[str]) -> list[SchemaStep]:
+    return [step for step in running.schema_steps if step.name not in pending_steps]
+
+
+def list_pending_contract_steps(
+    state: JournalState, running: Manifest, runs: Iterable[SchemaRun] | None
+) -> tuple[str, ...]:
+    """Return the contract steps that `running` has not completed.
+
+    A restored journal may have lost them. The headers' `runs` then show the step that has failed.
+    """
+    if state.pending_contract_steps and state.cloud_release == running.release:
+        return state.pending_contract_steps
+    states = {run.step: run.state for run in runs or () if run.release == running.release}
+    if set(states.values()) <= {"succeeded"}:
+        return ()
+    names = order_contract_steps(running)
+    pending = itertools.dropwhile(lambda name: states.get(name, "succeeded") == "succeeded", names)
+    return tuple(name for name in pending if states.get(name) != "succeeded")
 
 
 def _list_failed_steps(state: JournalState) -> set[str]:

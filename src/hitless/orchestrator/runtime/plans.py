@@ -8,9 +8,10 @@ import msgspec
 from hitless.orchestrator.control.failure_budget import covers_preflight
 from hitless.orchestrator.driver import Blocker, CloudVersion
 from hitless.orchestrator.model import records
-from hitless.orchestrator.model.boundary import find_rollback_obstacle
+from hitless.orchestrator.model.boundary import find_rollback_obstacle, is_last_source_node
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.formats import downgrade_record
+from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.reboot_state import carry_platforms, carry_reboots
@@ -27,8 +28,9 @@ from hitless.orchestrator.planning.replacement import (
     find_contract_problems,
     find_replacement_problems,
     has_same_platform,
+    list_pending_contract_steps,
 )
-from hitless.orchestrator.planning.survey import find_remaining_nodes, find_survey_blockers
+from hitless.orchestrator.planning.survey import Survey, find_remaining_nodes, find_survey_blockers
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.gates import describe_unreachable
 from hitless.orchestrator.runtime.preflight import find_unmet_preconditions
@@ -40,6 +42,7 @@ from hitless.orchestrator.runtime.survey import (
 )
 from hitless.protocol.bundle import Bundle
 from hitless.protocol.installation import is_hitless_release
+from hitless.protocol.manifest import Manifest
 from hitless.rpc.tasks import run_concurrently
 
 
@@ -81,13 +84,14 @@ class PlanBuilder:
         is_cloud = not any(map(is_hitless_release, (release, operation.newer_release)))
         return None if is_cloud and operation.has_failed_contract else operation
 
-    def _list_pending_contract_steps(self, release: str) -> tuple[str, ...]:
-        operation = self.state.get_unfinished_operation()
+    def _list_pending_contract_steps(self, transition: Transition) -> tuple[str, ...]:
+        operation, release = self.state.get_unfinished_operation(), transition.new.manifest.release
         if is_hitless_release(release):
             return ()
         if operation and not self.get_continued_operation(release):
             return operation.list_unfinished_contract_steps()
-        return self.state.pending_contract_steps
+        runs = self.state.recovery.schema_runs
+        return list_pending_contract_steps(self.state, transition.old.manifest, runs)
 
     def list_postponed_reboots(
         self, release: str, nodes: Iterable[str]
@@ -125,7 +129,7 @@ class PlanBuilder:
                 f" but {subject} is on release {current}"
             )
         transition = Transition("upgrade", environment.get_bundle(current), new)
-        pending_steps = self._list_pending_contract_steps(release)
+        pending_steps = self._list_pending_contract_steps(transition)
         problems = list(find_contract_problems(transition, pending_steps))
         if problems := problems or await environment.driver.find_release_problems(new):
             raise RefusedError(f"release {release} cannot be applied: {'; '.join(problems)}")
@@ -148,7 +152,9 @@ class PlanBuilder:
         current = self.environment.get_transition(plan)
         transition = Transition("upgrade", current.old, new, (*current.replaced, current.new))
         problems = list(find_replacement_problems(self.state, transition))
-        problems += find_contract_problems(transition, self.state.pending_contract_steps)
+        problems += find_contract_problems(
+            transition, self._list_pending_contract_steps(transition)
+        )
         if problems := problems or await self.environment.driver.find_release_problems(new):
             raise RefusedError(
                 f"{prefix}: {'; '.join(problems)}. Correct the release; otherwise"
@@ -243,11 +249,28 @@ class PlanBuilder:
             blockers,
             changed_hosts,
             attempted_steps=state.attempted_steps,
-            pending_contract_steps=self._list_pending_contract_steps(new.release),
+            pending_contract_steps=self._list_pending_contract_steps(transition),
         )
+        if operation and operation.newer_release != new.release:
+            _require_changeable_canaries(plan, new, survey)
         if policy.copy_ahead_hosts:
             obstacle = await environment.driver.find_copy_ahead_obstacle()
             plan = msgspec.structs.replace(plan, copy_ahead_obstacle=obstacle)
         return msgspec.structs.replace(
             plan, reboot_nodes=reboot_nodes, excused_signals=excused_signals
         )
+
+
+def _require_changeable_canaries(plan: Plan, new: Manifest, survey: Survey) -> None:
+    """All other hosts wait for the canaries, so none of those can wait for `finalize`."""
+    canaries, source = plan.policy.canary_hosts, plan.source_release
+    for part in (step.subject for step in plan.steps if step.kind == "last_node"):
+        role = get_role_name(part)
+        statuses = {n: item for n, item in survey.statuses.items() if survey.nodes[n].role == role}
+        others = [item for name, item in statuses.items() if name not in canaries]
+        for name in sorted(statuses.keys() & canaries):
+            if is_last_source_node(statuses[name], others, part, new, source):
+                raise RefusedError(
+                    f"{name} keeps release {source} until `hitless finalize`, so it cannot be in"
+                    " canary_hosts; choose another canary"
+                )

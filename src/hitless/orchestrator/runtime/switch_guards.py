@@ -1,23 +1,39 @@
-"""Refuses a `node switch` that would take a step of the plan ahead of its turn."""
+"""Refuses a `node switch` that would take a step of the plan ahead of its turn, or undo one."""
 
 from hitless.orchestrator.driver import Node
-from hitless.orchestrator.model.boundary import is_last_source_node, list_held_steps
+from hitless.orchestrator.model.boundary import (
+    find_rollback_obstacle,
+    is_last_source_node,
+    list_held_steps,
+)
 from hitless.orchestrator.model.errors import RefusedError
 from hitless.orchestrator.model.parts import get_role_name
 from hitless.orchestrator.model.state import Operation
 from hitless.orchestrator.planning.planner import build_upgrade_steps
 from hitless.orchestrator.runtime.environment import Environment
 from hitless.orchestrator.runtime.survey import survey_nodes
+from hitless.protocol.node_api import NodeStatus
 
 
-async def require_reversible_switch(environment: Environment, node: Node, release: str) -> None:
+async def require_reversible_switch(
+    environment: Environment, node: Node, status: NodeStatus, release: str
+) -> None:
     """Raises RefusedError. Call it within the job, so that no other switch runs meanwhile."""
-    source = (await environment.driver.get_version()).contracted
+    version = await environment.driver.get_version()
+    source, operation = version.contracted, environment.recorder.state.get_unfinished_operation()
+    if operation and not operation.is_rollback and operation.older_release == source:
+        obstacle = find_rollback_obstacle(operation, version)
+        is_change = set(status.selected.values()) != {release}
+        new_releases = (*operation.plan.replaced_releases, operation.newer_release)
+        if obstacle and is_change and release not in new_releases:
+            raise RefusedError(
+                f"cannot switch {node.name} to release {release}, since the upgrade to"
+                f" {operation.newer_release} cannot be rolled back: {obstacle}"
+            )
     if release == source:
         return
     manifest = environment.get_bundle(release).manifest
     steps = build_upgrade_steps(manifest, environment.driver.guarantees)
-    operation = environment.recorder.state.get_unfinished_operation()
     started_steps = dict[str, float]()
     if operation and not operation.is_rollback and release in operation.plan.list_releases():
         _require_expansion(operation, node)
@@ -27,7 +43,6 @@ async def require_reversible_switch(environment: Environment, node: Node, releas
     for step in list_held_steps(steps, started_steps, node.role):
         if step.kind == "last_node":
             statuses = (await survey_nodes(environment, node.role, node_retry_s=0)).statuses
-            status = statuses.get(node.name) or await environment.nodes.get_status(node.name)
             if not is_last_source_node(status, statuses.values(), step.subject, manifest, source):
                 continue
         raise RefusedError(

@@ -50,7 +50,7 @@ async def plan_job(
         return await _plan_update(environment, node, is_registered, is_manual=request.is_manual)
     if request.kind == "switch":
         status = await get_node_status(environment, name)
-        await require_reversible_switch(environment, node, request.release)
+        await require_reversible_switch(environment, node, status, request.release)
         return await _plan_switch(environment, node, "switch", request.release, status)
     if (reboot := environment.recorder.state.pending_reboots.get(name)) is None:
         return None

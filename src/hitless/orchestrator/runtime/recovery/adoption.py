@@ -20,6 +20,7 @@ from hitless.orchestrator.model.plan import Plan
 from hitless.orchestrator.model.policy import Policy
 from hitless.orchestrator.model.transition import Transition
 from hitless.orchestrator.planning.planner import build_plan
+from hitless.orchestrator.planning.replacement import list_pending_contract_steps
 from hitless.orchestrator.planning.survey import Survey, find_remaining_nodes
 from hitless.orchestrator.runtime.bundles import BundleCatalog, build_local_bundle
 from hitless.orchestrator.runtime.environment import Environment
@@ -149,7 +150,17 @@ class Adoption:
             policy = replace(policy, soak_s=0)
         nodes = [] if is_committed else find_remaining_nodes(transition, survey, {}, hosts, {})
         guarantees = environment.driver.guarantees
-        plan = build_plan(transition, nodes, policy, guarantees)
+        runs = self._finding.fleet.schema_runs
+        pending_steps = list_pending_contract_steps(self._state, transition.old.manifest, runs)
+        if (
+            is_committed
+            and not pending_steps
+            and transition.new.manifest.is_patch_of(transition.old.manifest)
+        ):  # The commit has discarded the runs of the old release.
+            pending_steps = list_pending_contract_steps(self._state, transition.new.manifest, runs)
+        plan = build_plan(
+            transition, nodes, policy, guarantees, pending_contract_steps=pending_steps
+        )
         plan = replace(plan, excused_signals=operation.excused_signals)
         reboots = self._start_upgrade(operation, transition, plan, survey, is_committed)
 
@@ -174,7 +185,15 @@ class Adoption:
             transition = dataclasses.replace(transition, direction="rollback")
             undos = {node: item for node, item in reboots.items() if item and item.is_undo}
             nodes = find_remaining_nodes(transition, survey, self._state.platforms, hosts, undos)
-            self._start_operation(build_plan(transition, nodes, policy, guarantees))
+            plan = build_plan(
+                transition,
+                nodes,
+                policy,
+                guarantees,
+                attempted_steps=self._state.attempted_steps,
+                pending_contract_steps=pending_steps,
+            )
+            self._start_operation(plan)
             for node, reboot in undos.items():
                 _submit_reboot(self._recorder, node, reboot)
         for name, progress in rebooting.items():
