@@ -192,6 +192,23 @@ async def test_refused_member_registers_after_a_rollback(database, create_link):
     assert await link.call(Report()) == 1
 
 
+async def test_member_fenced_by_a_restored_floor_returns_after_a_rollback(database, create_link):
+    link = create_link(build_registration(1))
+    await link.register(sole=True)
+    async with database.transaction(timeout_s=30) as connection:
+        await connection.execute("DELETE FROM members")
+        await cap.move_cap(connection, 2)
+    await wait_until(link.fenced.is_set, timeout_s=60)
+    call = asyncio.create_task(link.call(Report()))
+    await run(database, cap.move_cap, 1)
+    await wait_until(lambda: link.state.cap == 1, timeout_s=60)
+    assert link.fenced.is_set()
+    assert not call.done()
+    await run(database, cap.lower_floor)
+    assert await asyncio.wait_for(call, 60) == 1
+    assert not link.fenced.is_set()
+
+
 async def test_certificate_cannot_register_another_node(create_link):
     with pytest.raises(RegistrationRefusedError, match="not one of node host-0"):
         await create_link(build_registration(1, node="host-1")).register(sole=True)

@@ -135,7 +135,7 @@ class ConductorLink(Member):
 
     async def serve_relay(self, listening_socket: socket.socket) -> None:
         """Relay the host's other members. The link itself must have no `relay_path`."""
-        if not self.fenced.is_set():
+        if not self._is_removed:
             self._remote.relay = Relay(
                 self._direct, self.state if self.state_known.is_set() else None
             )
@@ -151,11 +151,10 @@ class ConductorLink(Member):
         self._route.close()
 
     async def call(self, request: Request[ReplyT]) -> ReplyT:
-        """Repeat the idempotent `request` until a conductor answers. Never returns once fenced."""
+        """Repeat the idempotent `request` until a conductor answers. It waits while fenced."""
 
         async def attempt() -> ReplyT:
-            if self.fenced.is_set():
-                await asyncio.Event().wait()
+            await self._wait_while_fenced()
             try:
                 peer = await self._route.get_peer()
                 return await self.call_peer(peer, request, self._route.get_call_timeout_s(peer))
@@ -202,6 +201,6 @@ class ConductorLink(Member):
         super()._apply_state(state)
         self._remote.cap = self.state.cap
 
-    def _fence(self, reason: str) -> None:
-        super()._fence(reason)
+    def _handle_removal(self) -> None:
+        super()._handle_removal()
         self.close_relay()  # This member sends no further heartbeat that could carry the others'.

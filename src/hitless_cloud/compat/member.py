@@ -45,7 +45,9 @@ class Member:
     def __init__(self, registry: RegistryApi, registration: Registration) -> None:
         self.registration = registration
         self.state_known = asyncio.Event()
-        self.fenced = asyncio.Event()
+        self.fenced = asyncio.Event()  # Set while the registry refuses it, and after its removal.
+        self._readmitted = Signal()
+        self._is_removed = False
         self._registry = registry
         # Until the registry answers, only the oldest format that this release knows is safe.
         oldest = max(registration.release - 1, 1)
@@ -117,14 +119,17 @@ class Member:
         return min(self._pin_counts, default=self._state.epoch)
 
     async def _send_heartbeats(self) -> None:
-        while not self.fenced.is_set():
+        while not self._is_removed:
             was_registered = self._registered
             reply = await retry_until_answered(
                 lambda: self._registry.send_heartbeat(self._build_heartbeat())
             )
             self._apply_state(reply.state)
             if reply.status == "fenced":
-                self._fence("an operator removed this member")
+                self._handle_removal()
+            elif self.fenced.is_set():
+                if reply.state.floor <= self.registration.release <= reply.state.contracted + 1:
+                    self._start_repair()
             elif reply.status == "unregistered" and was_registered:
                 self._start_repair()
             if self._get_acknowledged_epoch() < self._state.epoch:
@@ -140,11 +145,25 @@ class Member:
             self._repair = self._tasks.spawn(self._register_again())
 
     async def _register_again(self) -> None:
-        """Repair an entry that the delayed registration of a dead predecessor replaced."""
+        """Repair an entry that a restore has lost, or a dead predecessor has replaced."""
         try:
             await self.register(sole=False)
         except RegistrationRefusedError as error:
-            self._fence(str(error))
+            if not self.fenced.is_set():  # A restored floor lasts only until the next rollback.
+                self._fence(str(error))
+        else:
+            if self.fenced.is_set() and not self._is_removed:
+                _log.warning("readmitted with release %s", self.registration.release)
+                self.fenced.clear()
+                self._readmitted.notify()
+
+    async def _wait_while_fenced(self) -> None:
+        while self.fenced.is_set():
+            await self._readmitted.wait(HEARTBEAT_INTERVAL_S)
+
+    def _handle_removal(self) -> None:
+        self._is_removed = True
+        self._fence("an operator removed this member")
 
     def _fence(self, reason: str) -> None:
         _log.error("fenced: %s", reason)

@@ -96,7 +96,11 @@ class OperationEffects:
             case actions.SurveyNodes(part=part):
                 await call_with_retry(self.cordons.flush_releases)  # Before a step can end.
                 may_stage = action != actions.SURVEY_FLEET
-                return await self._create_reporter().survey_nodes(part, may_stage=may_stage)
+                report = await self._create_reporter().survey_nodes(part, may_stage=may_stage)
+                is_restored = self._fleet.state.recovery.restore_sequence > 0
+                if is_restored and action == actions.ConfirmFleet("verify"):
+                    await self._create_reporter().require_current_members(report)
+                return report
             case actions.ListHosts():
                 return await list_hosts(environment)
             case actions.ListMembers():

@@ -1,11 +1,12 @@
 """Observes nodes for the fleet cache, and compares them with the operation's target."""
 
+import asyncio
 import collections
 import dataclasses
 from collections.abc import Collection, Mapping
 
 from hitless.orchestrator.control.fleet import FleetCache, FleetReport
-from hitless.orchestrator.driver import Blocker
+from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.blockers import get_subject_node
 from hitless.orchestrator.model.parts import get_role_name
@@ -29,6 +30,7 @@ from hitless.orchestrator.runtime.survey import (
 from hitless.placement.model import Host
 
 _Blockers = dict[str, tuple[Blocker, ...]]
+_REGISTRATION_TIMEOUT_S = 15.0  # For a member to register again, and its old entry to be retired.
 
 
 class FleetReporter:
@@ -48,6 +50,25 @@ class FleetReporter:
         survey = await self._stage_target(survey) if may_stage else survey
         remaining, mismatches = self._compare(survey, hosts), self._find_mismatches(survey)
         return FleetReport(survey, remaining, mismatches, is_complete=part is None)
+
+    async def require_current_members(self, report: FleetReport) -> None:
+        """A restored registry may list a switched node's members with the other release."""
+        release, loop = self._transition.target.manifest.release, asyncio.get_running_loop()
+        nodes = report.survey.statuses.keys() - report.remaining.keys()
+        deadline = loop.time() + _REGISTRATION_TIMEOUT_S
+        while blockers := [
+            Blocker(
+                "member_version_mismatch",
+                f"{member.node}/{member.component}",
+                f"is registered with release {member.release}, but its node runs {release};"
+                " restart that component's process, which may be fenced",
+            )
+            for member in await call_with_retry(self._environment.driver.list_members)
+            if member.node in nodes and member.release != release
+        ]:
+            if loop.time() >= deadline:
+                raise BlockedError(*blockers)
+            await asyncio.sleep(1)
 
     async def observe_nodes(self, names: Collection[str]) -> FleetReport:
         """Its cost depends only on `names`."""
