@@ -9,3 +9,5 @@ upgrade that has not activated, and a correction allows two versions. The upgrad
 would otherwise read `paused`. One node with a header ends it.
 
 **Tests.** `test_expansion_that_the_cloud_alone_has_lost_is_repeated`, `test_empty_journal_is_not_idle_while_every_node_is_silent`.
+
+The seeded test of restores includes the cloud alone during a correction. Of 1,168 further seeds, 35 restored the cloud during a correction, and one (2351) met the first bug: release 2.0.1 ran before its expansion.

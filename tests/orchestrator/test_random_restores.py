@@ -133,9 +133,7 @@ class Model:
         snapshot = generator.choice(self.snapshots)
         # Without a mark in the journal, only the version shows a restore of the cloud.
         is_marked = journal_fault in ("restore", "loss")
-        # A correction allows the versions from before and after its predecessor's activation.
-        is_correction = self.is_unfinished and FIX in self.allowed_releases
-        is_noticeable = is_marked or (snapshot.version != world.version and not is_correction)
+        is_noticeable = is_marked or snapshot.version != world.version
         # No leader can keep a booting node from a schema that the restore has removed.
         is_booting = not all(node.is_powered for node in world.nodes.values())
         if generator.random() < 0.6 and is_noticeable and not is_booting:
@@ -210,9 +208,6 @@ async def run_restore(seed):
         kernels = {world.nodes[name].booted_release for name in world.reboot_nodes}
         assert kernels <= {world.scenario.upgrade.get_kernel(release)}
         cordons = {name: set(host.cordons) for name, host in world.ledger.hosts.items()}
-        for name in silent_hosts:  # A lost uncordon is not repeated.
-            if any(name in item.cordoned_hosts for item in model.snapshots):
-                cordons[name] -= set() if name in model.cordoned_hosts else {"operator"}
         assert {n: c for n, c in cordons.items() if c} == {
             name: {"operator"} for name in model.cordoned_hosts
         }

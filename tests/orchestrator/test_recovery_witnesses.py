@@ -16,7 +16,7 @@ from hitless_lab.simulator import leaders
 from hitless_lab.simulator.node import SimulatedNode
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
 from tests.orchestrator.test_recovery import restore_journal
-from tests.orchestrator.test_recovery_gate import reach_hold
+from tests.orchestrator.test_recovery_gate import end_upgrade, reach_hold, restore_cloud
 
 
 @on_virtual_loop
@@ -100,14 +100,34 @@ async def test_cordon_that_the_cloud_and_the_journal_have_lost_is_recovered(is_s
 
 
 @on_virtual_loop
-async def test_restore_brings_back_no_removed_cordon():
+async def test_late_node_without_a_later_header_gets_the_cordon_of_the_journal():
+    async with Cloud() as cloud:
+        await ManualOperations(cloud.orchestrator).cordon_host("host-2", actor=ACTOR)
+        await asyncio.sleep(10)
+        await cloud.orchestrator.environment.driver.uncordon("host-2", "operator")
+        cloud.stop_component("host-2", "node_agent")
+        cloud.world.nodes["host-2"].header = None
+        await restore_journal(cloud, len(cloud.world.journal))
+        cloud.continue_components("host-2")
+        await asyncio.sleep(30)
+        assert set(cloud.world.ledger.hosts["host-2"].cordons) == {"operator"}
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@on_virtual_loop
+async def test_restore_brings_back_no_removed_cordon(is_silent):
     async with Cloud() as cloud:
         await ManualOperations(cloud.orchestrator).cordon_host("host-2", actor=ACTOR)
         entry_count = len(cloud.world.journal)
         await ManualOperations(cloud.orchestrator).uncordon_host("host-2", actor=ACTOR)
         for _ in range(2):
             await asyncio.sleep(10)
+            if is_silent:
+                cloud.stop_component("host-2", "node_agent")
             await restore_journal(cloud, entry_count)
+            assert not cloud.world.ledger.hosts["host-2"].cordons
+            cloud.continue_components("host-2")
+            await asyncio.sleep(30)
             assert not cloud.world.ledger.hosts["host-2"].cordons
             entry_count = len(cloud.world.journal)
 
@@ -192,6 +212,28 @@ async def test_postponed_reboot_outlives_the_journal(case):
         assert cloud.orchestrator.state.postponed_hosts == expected
 
 
+@pytest.mark.parametrize("case", ["finalized", "rolled back", "repeated", "postponed again"])
+@on_virtual_loop
+async def test_restore_brings_back_no_consumed_postponement(case):
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 0]]}) as cloud:
+        if case == "repeated":
+            await reach_hold(cloud)
+            await cloud.roll_back()
+            await cloud.wait_for_state("rolled_back")
+            cloud.world.order_checker.allow_repetition()
+        await ManualOperations(cloud.orchestrator).postpone_reboot("host-0", actor=ACTOR)
+        entry_count = len(cloud.world.journal)
+        await reach_hold(cloud)
+        await (cloud.roll_back() if case == "rolled back" else cloud.finalize())
+        await cloud.wait_for_state("rolled_back" if case == "rolled back" else "finalized")
+        if case == "postponed again":
+            await ManualOperations(cloud.orchestrator).postpone_reboot("host-0", actor=ACTOR)
+        await asyncio.sleep(10)
+        await restore_journal(cloud, entry_count)
+        expected = {"host-0"} if case == "postponed again" else set()
+        assert cloud.orchestrator.state.postponed_hosts == expected
+
+
 @on_virtual_loop
 async def test_agent_that_refuses_format_2_stores_the_rest_of_its_header(monkeypatch):
     async def save_header(node, header):
@@ -206,3 +248,28 @@ async def test_agent_that_refuses_format_2_stores_the_rest_of_its_header(monkeyp
         await manual.cordon_host("host-0", actor=ACTOR)
         await asyncio.sleep(10)
         assert cloud.world.nodes["host-0"].header.node.cordons == {"operator"}
+
+
+@on_virtual_loop
+async def test_repeated_rollback_waits_for_members_of_the_other_release(monkeypatch):
+    async with Cloud() as cloud:
+        await reach_hold(cloud)
+        world = cloud.world
+        version, list_members = world.version, world.list_members
+        stale = [item for item in list_members() if item.node == "host-2"]
+        stale = [replace(item, reachable=False) for item in stale]
+
+        def list_with_stale_members(unreachable_only=False):
+            return list_members(unreachable_only) + stale
+
+        await end_upgrade(cloud, "rolled_back")
+        with monkeypatch.context() as patch:
+            patch.setattr(world, "list_members", list_with_stale_members)
+            restore_cloud(cloud, version)
+            await asyncio.sleep(600)
+            status = cloud.get_status()
+            assert (status.state, world.version.floor) == ("paused", "1")
+            assert {(item.reason, item.subject) for item in status.blockers} == {
+                ("member_unreachable", f"host-2/{item.component}") for item in stale
+            }
+        await cloud.wait_for_state("rolled_back")

@@ -21,6 +21,7 @@ from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers
 from hitless.orchestrator.runtime.recorder import Recorder
 from hitless.orchestrator.runtime.recovery.adoption import recover_late_node
 from hitless.orchestrator.runtime.recovery.comparison import count_witnesses, is_unrecovered
+from hitless.orchestrator.runtime.recovery.lost_cordons import restore_operator_cordon
 from hitless.protocol.headers import (
     ExtendedHeader,
     FleetHeader,
@@ -218,8 +219,11 @@ class HeaderExchange:
                     header = None
                 if header and is_unrecovered(self._state, node, header):
                     await self._recorder.record(records.JournalOutdated(node))
-                elif header and node in recovery.unread_nodes and node not in self._stored:
-                    await recover_late_node(self._recorder, self._driver, node, header)
+                elif node in recovery.unread_nodes and node not in self._stored:
+                    if header and recovery.lacks_position(header.position):
+                        await recover_late_node(self._recorder, self._driver, node, header)
+                    elif list_journaled_cordons(self._state, node):
+                        await restore_operator_cordon(self._recorder, self._driver, node, None)
                 self._suspect_nodes.discard(node)
                 self._stored.pop(node, None)
                 self._stored[node] = (

@@ -121,3 +121,10 @@ def describe_operation(operation: OperationHeader) -> str:
     if operation.pause_cause:  # A resume accepts it too, and no harmed canary is restored any more.
         text += f", which was paused for {operation.pause_cause}"
     return f"is restored, and has lost the progress of {text}"
+
+
+def has_lost_upgrade(state: JournalState, fleet: FleetHeader, version: CloudVersion) -> bool:
+    """Whether an upgrade of the cloud has started after the end of the restored journal."""
+    targets = {name for name, item in fleet.releases.items() if item.source_release}
+    has_new_target = not all(map(is_hitless_release, targets - state.source_releases.keys()))
+    return has_new_target or state.cloud_release not in ("", version.contracted)

@@ -225,7 +225,8 @@ class Recovery:
             commands = self._state.command_sequences
             nodes = (node for command, node in commands if command in CORDON_COMMANDS)
             cordoned = (node for node, item in finding.headers.items() if item.node.cordons)
-            for node in sorted({*nodes, *cordoned}):
+            # An unread header may have a later `host uncordon`.
+            for node in sorted({*nodes, *cordoned}.difference(finding.unread_nodes)):
                 own = finding.headers.get(node)
                 await restore_operator_cordon(self._recorder, self._driver, node, own)
 
@@ -258,11 +259,14 @@ class Recovery:
                 for node, header in finding.headers.items()
                 if state.recovery.is_ahead(node, header.position)
             }
+            has_lost_upgrade = operations.has_lost_upgrade(state, finding.fleet, version)
             attempt = adoption.Adoption(self._environment, self._bundles, finding)
             if operation:
                 elapsed_s = asyncio.get_running_loop().time() - self._started_s
                 await attempt.adopt_operation(operation, version, elapsed_s)
             else:
                 await attempt.adopt_idle_fleet(version.contracted)
+            for node in sorted(state.postponed_hosts if has_lost_upgrade else ()):
+                submit(records.RebootPostponed(node, False))  # That upgrade has consumed it.
             for node, header in sorted(headers.items()):
                 adoption.restore_postponement(self._recorder, node, header)
