@@ -71,6 +71,14 @@ async def test_cordoned_host_without_a_listing_is_not_switched_in_place(fleet, s
     assert (await fleet.list_releases())[0] == "1"
 
 
+async def test_deferred_host_without_a_listing_blocks_no_other_host(fleet, start_orchestrator):
+    Hypervisor(fleet).set_defect("list", "node-1", "fail")
+    orchestrator = await start_orchestrator(await fleet.create_driver(1))
+    await ManualOperations(orchestrator).defer_host("node-1", deferred=True, actor="test")
+    await orchestrator.apply("2", POLICY, actor="test")
+    await wait_until(lambda: "node-0" in orchestrator.state.operation.completed_hosts, timeout_s=90)
+
+
 async def test_expired_listing_or_failure_is_not_returned(fleet, elect_leader, clock):
     hypervisor, driver = Hypervisor(fleet, max_age_s=1000), await elect_leader()
     hypervisor.set_defect("list", "node-1", "fail")

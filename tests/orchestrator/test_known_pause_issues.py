@@ -43,7 +43,6 @@ async def test_failing_gate_of_a_deferred_host_does_not_pause(monkeypatch):
             assert ("step_failed", "host-2") not in blockers
 
 
-@mark_known_issue("deferred-host-still-pauses")
 @on_virtual_loop
 async def test_drivers_finding_about_a_deferred_host_does_not_pause(monkeypatch):
     async def report_failed_listing(driver):
@@ -56,8 +55,7 @@ async def test_drivers_finding_about_a_deferred_host_does_not_pause(monkeypatch)
         await cloud.wait_for_state("paused")
         await defer_host(cloud, "host-7")
         await asyncio.sleep(600)
-        with expect_known_issue():
-            assert cloud.list_changed_hosts() == cloud.hosts[:7]
+        assert cloud.list_changed_hosts() == cloud.hosts[:7]
 
 
 @mark_known_issue("wrong-exemptions-of-unreachable-hosts")

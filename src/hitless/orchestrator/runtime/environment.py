@@ -64,6 +64,15 @@ class Environment:
         replaced = tuple(map(self.get_bundle, plan.replaced_releases))
         return Transition(plan.direction, old, new, replaced)
 
+    async def check_cloud(self) -> list[Blocker]:
+        """A driver does not know which hosts are deferred, and so need not answer."""
+        return [
+            blocker
+            for blocker in await self.driver.check_cloud()
+            if blocker.reason != "member_unreachable"
+            or blocker.subject not in self.recorder.state.deferred_hosts
+        ]
+
     async def check_signals(self, gate: SignalGate, release: str) -> list[Blocker]:
         return await self.signals.check_gate(gate, release) if self.signals else []
 

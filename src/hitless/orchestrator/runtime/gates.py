@@ -183,7 +183,7 @@ async def run_node_gate(
         "versions": lambda: check_versions(environment, node, manifest, excluded),
         "node": lambda: driver.check_node(node, maintenance.baseline),
         "hook": lambda: environment.run_hooks("check_host", node, manifest.release),
-        "cloud": driver.check_cloud,
+        "cloud": environment.check_cloud,
         "members": lambda: check_members(environment, node),
         "serving": lambda: check_serving(environment, node, excluded),
         "registered": lambda: _check_registered(environment, node),

@@ -216,7 +216,7 @@ class PlanBuilder:
                 for member in members
                 if member.release not in replaced  # Their failure is what the release corrects.
             ),
-            *await environment.driver.check_cloud(),
+            *await environment.check_cloud(),
         ]
         if transition.direction == "upgrade":
             window = policy.find_window(now)

@@ -68,7 +68,7 @@ async def find_fleet_blockers(environment: Environment) -> list[Blocker]:
     return [
         *flatten_blockers(survey.unreachable),
         *describe_unreachable(members),
-        *await environment.driver.check_cloud(),
+        *await environment.check_cloud(),
         *(await servers.check_certificates(DEFAULT_WINDOW_S) if servers else ()),
         *await check_nodes(environment.nodes, survey.statuses, (), DEFAULT_WINDOW_S),
     ]

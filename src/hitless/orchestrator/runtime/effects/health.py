@@ -38,7 +38,7 @@ async def _check_health(
     changing_nodes |= _list_changing_nodes(state)
     cloud_blockers: list[Blocker] = []
     if not operation.rules.tolerates_source_failures:
-        cloud_blockers = await driver.check_cloud()
+        cloud_blockers = await environment.check_cloud()
     elif members and not operation.is_reordered:
         manifest = environment.get_transition(operation.plan).new.manifest
         if _has_failed_dependency(manifest, await driver.list_nodes(), members):
