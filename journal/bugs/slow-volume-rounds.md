@@ -12,7 +12,7 @@ So once it has parked, only the rounds up to the first scan after the last read'
 | Repeat every round of the wait | That is as much as before, and the last time in the pause. |
 | Hold the guest's new requests | It cannot park while one is held. |
 
-**Cost.** The guest can park during such a round, which then lengthens its pause; the last wait begins none that is predicted to exceed 100 ms. It counts towards the pause's limit.
+**Cost.** The guest can park during such a round, which then lengthens its pause; the last wait begins none that is predicted to exceed 100 ms. It counts towards the pause's limit ([at first it did not](slow-volume-round-in-pause.md)).
 A QEMU guest still aborts if its volume is slower than 350 ms, since QEMU stops the guest for that wait.
 
 **Tests.** `test_slow_volume.py`.

@@ -10,6 +10,7 @@ import pytest
 
 from hitless_cloud.services.hypervisor.migration.memory import precopy
 from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB, split_into_batches
+from hitless_cloud.services.hypervisor.migration.protocol import switchover
 from tests.migration.test_tracking import PAGE, track_process
 
 ROUND_COUNT = 6
@@ -94,3 +95,50 @@ async def test_all_rounds_are_repeated_if_the_guest_does_not_park():
         with pytest.raises(TimeoutError):
             await copy.copy_until_parked(fail_to_park())
         assert tracker.get_written_size() == ROUND_COUNT * PAGE
+
+
+def test_page_of_several_repeated_rounds_counts_once():
+    with track_process(MEMORY_BYTES) as (_, tracker, run_statement):
+        run_statement(f"ram[:] = b'o' * {MEMORY_BYTES}")
+        tracker.scan(reset=True)
+        rounds = []
+        for index in range(1, ROUND_COUNT):
+            run_statement(f"ram[0] = ram[{index * PAGE}] = 1")
+            rounds.append(tracker.scan(reset=True))
+        for pages in rounds:
+            tracker.repeat_pages(pages)
+        assert tracker.get_written_size() == ROUND_COUNT * PAGE
+
+
+async def test_unconfirmed_rounds_are_sent_as_one(monkeypatch):
+    with start_copy(ROUND_COUNT - 1) as (copy, tracker):
+        monkeypatch.setattr(
+            precopy, "wait_for_volume_requests", lambda _: copy.has_volume_replied.wait()
+        )
+        await copy._copy_round(tracker._list_pages([]))
+        assert copy.sent_count == ROUND_COUNT + 2  # Their union, and the round itself.
+
+
+@pytest.mark.parametrize("is_parked", [True, False])
+async def test_pause_deadline_cancels_a_stalled_round(monkeypatch, is_parked):
+    has_round_begun = asyncio.Event()
+
+    async def stall_round(pages, options):
+        has_round_begun.set()
+        await asyncio.Event().wait()
+
+    async def park_during_round(_):
+        await has_round_begun.wait()
+        if not is_parked:
+            raise switchover.NotTransferableError("the guest did not park")
+
+    monkeypatch.setattr(switchover, "park_after_volume_requests", park_during_round)
+    monkeypatch.setattr(switchover, "count_incomplete_packets", lambda _: 0)
+    for name in ("Interceptor", "Orphans", "handshakes"):
+        monkeypatch.setattr(switchover, name, mock.Mock())
+    with start_copy(None) as (copy, tracker):
+        copy._send_pages = stall_round
+        stream = mock.Mock(run=asyncio.to_thread, version=1)
+        attempt = switchover.Switchover(None, copy._guest, tracker, stream, copy, *[None] * 4)
+        with pytest.raises(TimeoutError, match=r"the switchover took over 0\.35 s"):
+            await asyncio.wait_for(attempt.pause(), 60)

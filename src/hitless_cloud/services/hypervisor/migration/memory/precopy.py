@@ -20,7 +20,12 @@ from hitless_cloud.services.hypervisor.guest import Guest
 from hitless_cloud.services.hypervisor.migration.memory.copy_process import CopyProcess
 from hitless_cloud.services.hypervisor.migration.memory.endpoint import PageEndpoint
 from hitless_cloud.services.hypervisor.migration.memory.pages import MessageEncoder
-from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB, STRIPE_BYTES, PageSet
+from hitless_cloud.services.hypervisor.migration.memory.ranges import (
+    MIB,
+    STRIPE_BYTES,
+    PageSet,
+    unite_page_sets,
+)
 from hitless_cloud.services.hypervisor.migration.memory.sender import (
     Pacer,
     PageSender,
@@ -239,7 +244,8 @@ class Precopy:
         # A volume read that began before the reset fills its pages without a page fault.
         waiting = wait_for_volume_requests(self._guest)
         if self._round_count:
-            for unconfirmed_pages in await self._copy_during(waiting, math.inf):
+            if rounds := await self._copy_during(waiting, math.inf):
+                unconfirmed_pages = await self._stream.run(lambda: unite_page_sets(rounds))
                 await self._send_pages(unconfirmed_pages, self._choose_options())
         else:
             await waiting

@@ -2,10 +2,11 @@
 
 import array
 import bisect
-from collections.abc import Iterable, Iterator
+import functools
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from hitless_cloud.linux.userfaultfd import PAGE_SIZE
+from hitless_cloud.linux.userfaultfd import PAGE_SIZE, unite_ranges
 
 Range = tuple[int, int]  # Offset and size in bytes.
 
@@ -24,6 +25,16 @@ class PageSet(NamedTuple):
 
     def has_offset(self, offset: int) -> bool:
         return bisect.bisect_right(self.boundaries, self.base_address + offset) % 2 == 1
+
+
+def unite_page_sets(page_sets: Sequence[PageSet]) -> PageSet:
+    """Return the union of one or more sets. Its `data_size` is at most the size of its ranges."""
+    if len(page_sets) == 1:
+        return page_sets[0]
+    boundaries = functools.reduce(unite_ranges, (pages.boundaries for pages in page_sets))
+    range_size = sum(boundaries[1::2]) - sum(boundaries[0::2])
+    data_size = min(range_size, sum(pages.data_size for pages in page_sets))
+    return PageSet(boundaries, page_sets[0].base_address, data_size)
 
 
 def split_into_batches(

@@ -19,7 +19,12 @@ from hitless.linux.scheduling import iterate_throttled_chunks
 from hitless.protocol.guest import USERFAULT_DESCRIPTOR
 from hitless_cloud.linux import libc, userfaultfd
 from hitless_cloud.linux.sparse_files import find_data, get_resident_size
-from hitless_cloud.services.hypervisor.migration.memory.ranges import MIB, PageSet, merge_ranges
+from hitless_cloud.services.hypervisor.migration.memory.ranges import (
+    MIB,
+    PageSet,
+    merge_ranges,
+    unite_page_sets,
+)
 from hitless_cloud.services.hypervisor.migration.memory.untracked import (
     UntrackedWrites,
     open_for_copy,
@@ -98,10 +103,9 @@ class WriteTracker:
                 data_size += min(growth_size, len(new_slices) * SLICE_BYTES)
                 parts += map(self._get_slice_boundaries, new_slices)
                 parts.sort(key=lambda part: part[0])
-            boundaries = array.array("Q", b"".join(parts))
+            page_sets = [PageSet(array.array("Q", b"".join(parts)), address, data_size)]
             for pages in list(self._repeated_pages):
-                boundaries = userfaultfd.unite_ranges(boundaries, pages.boundaries)
-                data_size += pages.data_size
+                page_sets.append(pages)
                 if reset:
                     self._repeated_pages.popleft()
             if reset:
@@ -113,7 +117,7 @@ class WriteTracker:
                 self.untracked_cause = self._untracked.find_cause(reset=reset)
                 if self.untracked_cause:
                     return self._list_pages(sorted({*self.tracked_slices, *new_slices}))
-            return PageSet(boundaries, address, data_size)
+            return unite_page_sets(page_sets)
 
     def list_tracked_pages(self) -> PageSet:
         """Return pages that include all data as of the last reset."""

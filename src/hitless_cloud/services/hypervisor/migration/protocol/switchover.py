@@ -151,7 +151,7 @@ class Switchover:
         self._interceptor.holds_connection_requests = True
         self._check_size(await self._stream.run(self._tracker.get_written_size))
         self._stale_packet_count = min(self._stale_packet_count, count_incomplete_packets(guest))
-        await self._precopy.copy_until_parked(self._park_guest())
+        await self._copy_until_parked()
         async with self._limit_pause():
             await guest.inbound.wait_for_arrivals()
             await self._complete_fragmented_packets()
@@ -191,8 +191,28 @@ class Switchover:
             async with asyncio.timeout(deadline - time.monotonic()):
                 yield deadline
         except TimeoutError:
-            detail = f"over {PAUSE_TIMEOUT_S} s, with {self._connection_count} TCP connections"
-            raise TimeoutError(f"the switchover took {detail}") from None
+            raise self._create_timeout_error() from None
+
+    def _create_timeout_error(self) -> TimeoutError:
+        detail = f"over {PAUSE_TIMEOUT_S} s, with {self._connection_count} TCP connections"
+        return TimeoutError(f"the switchover took {detail}")
+
+    async def _copy_until_parked(self) -> None:
+        """Apply the pause's deadline to a round that is in progress when the parking ends."""
+
+        async def park_and_set_deadline() -> None:
+            try:
+                await self._park_guest()
+            finally:  # After a failure, the guest may still obey the request.
+                timeout.reschedule(asyncio.get_running_loop().time() + PAUSE_TIMEOUT_S)
+
+        try:
+            async with asyncio.timeout(None) as timeout:
+                await self._precopy.copy_until_parked(park_and_set_deadline())
+        except TimeoutError:
+            if timeout.expired():
+                raise self._create_timeout_error() from None
+            raise
 
     async def _park_guest(self) -> None:
         """Wait for a slow volume, but not for a guest that ignores the request. Begin the pause."""
