@@ -9,10 +9,10 @@ delayed `start_failed` likewise withdrew the next start, which the new test show
 **Cause.** A report names no placement, and a request continues after its caller has abandoned it.
 
 **Fix.** An agent sends its guests' reports one at a time, so only an abandoned attempt can be outdated. For an event or an
-exit, the conductor reads the row's `xmin`, and then makes a round trip on the agent's connection. An ABANDON frame
+exit, the conductor reads the guest's placement, and then makes a round trip on the agent's connection. An ABANDON frame
 precedes that reply, so a request that is still awaited has had no successor yet. The transaction applies the report only
-if the locked row has the same `xmin`; otherwise the agent gets a retryable error. Released agents answer the round trip,
-with a refusal.
+if the locked guest has [the same placement](rule-updates-block-host-reports.md); otherwise the agent gets a retryable error.
+Released agents answer the round trip, with a refusal.
 
 **Rejected.**
 

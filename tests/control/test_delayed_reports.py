@@ -75,3 +75,40 @@ async def test_exit_is_repeated_after_a_concurrent_change_of_its_guest(cloud, mo
     await report_guest(host, guest_id, "exited")
 
     assert await get_status(cloud, guest_id) == "exited"
+
+
+async def test_exit_is_repeated_after_a_concurrent_change_of_its_route(cloud, monkeypatch):
+    host = await cloud.add_node("host-0")
+    guest_id = await cloud.run_server(host)
+    attempt_count = 0
+
+    async def change_route_once(peer, timeout_s):
+        nonlocal attempt_count
+        attempt_count += 1
+        if attempt_count == 1:
+            await cloud.database.execute("UPDATE routes SET revision = revision - 1")
+
+    monkeypatch.setattr(Peer, "confirm_request", change_route_once)
+
+    await report_guest(host, guest_id, "exited")
+
+    assert attempt_count > 1
+    assert await get_status(cloud, guest_id) == "exited"
+
+
+async def test_rule_updates_do_not_block_the_report_of_an_exit(cloud, monkeypatch):
+    host = await cloud.add_node("host-0")
+    guest_id = await cloud.run_server(host)
+    statuses = []
+
+    async def update_rules(peer, timeout_s):
+        rules = [{"protocol": "tcp", "port_min": 1000 + len(statuses), "port_max": 60000}]
+        response = await cloud.client.put(f"/v1/servers/{guest_id}/rules", json={"rules": rules})
+        statuses.append(response.status_code)
+
+    monkeypatch.setattr(Peer, "confirm_request", update_rules)
+
+    await asyncio.wait_for(report_guest(host, guest_id, "exited"), 60)
+
+    assert set(statuses) == {200}
+    assert await get_status(cloud, guest_id) == "exited"

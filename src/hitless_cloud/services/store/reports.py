@@ -4,7 +4,7 @@ The statement that takes a report's locks also verifies that its sender is regis
 
 A report names no placement, and an attempt that its sender has abandoned can arrive after the guest
 was placed on that host again. An agent sends its guests' reports one at a time. So one that ends or
-withdraws a placement counts only if the guest's row is unchanged since a time at which its sender
+withdraws a placement counts only if that placement is unchanged since a time at which its sender
 still waited for the reply (journal/bugs/delayed-report-ends-guest.md).
 """
 
@@ -125,7 +125,12 @@ JOIN unnest($2::uuid[], $3::text[], $4::float8[], $5::float8[]) r (id, state, ra
 WHERE host = $1 AND (g.state <> r.state OR (r.rate IS NOT NULL
     AND (dirty_mib_per_s, working_set_mib) IS DISTINCT FROM (r.rate, r.size))) LIMIT 1"""
 
-_ROW_VERSIONS_SQL = "SELECT id, xmin::text FROM guests WHERE id = ANY ($1)"
+# A route's revision differs for each placement, also on the same host. No request of a tenant may
+# change this value, because repeating that request would block all reports of the guest's host.
+_PLACEMENTS_SQL = """
+SELECT id,
+    (host, state, migration_id, (SELECT revision FROM routes WHERE address = g.address))::text
+FROM guests g WHERE id = ANY ($1)"""
 
 Report = ReportGuests | ReportPorts | ReportRoutes
 
@@ -144,7 +149,7 @@ class UnregisteredError(Exception):
 class _QueuedReport:
     sender: Sender
     report: ReportGuests
-    row_versions: dict[uuid.UUID, str]  # Of the guests whose placement it ends.
+    placements: dict[uuid.UUID, str]  # Of the guests whose placement it ends.
     is_refused: bool = False
     is_outdated: bool = False
 
@@ -248,8 +253,8 @@ class ReportRecorder:
         queued = _QueuedReport(sender, report, {})
         if guest_ids := _list_ended_guest_ids(report):
             async with self._database.admit_request(REQUEST_QUEUE_TIMEOUT_S):
-                rows = await self._database.fetch(_ROW_VERSIONS_SQL, guest_ids)
-            queued.row_versions = {row[0]: row[1] for row in rows}
+                rows = await self._database.fetch(_PLACEMENTS_SQL, guest_ids)
+            queued.placements = {row[0]: row[1] for row in rows}
             await confirm_request()
         await self._guests.commit_change(lambda queue: queue.append(queued))
         if queued.is_refused:
@@ -316,17 +321,17 @@ class ReportRecorder:
 async def _record_queue(change: LedgerChange, queue: list[_QueuedReport]) -> None:
     entries = (entry for item in queue for entry in _list_entries(item.report))
     guest_ids = {uuid.UUID(entry.guest_id) for entry in entries}
-    if ended_ids := [guest_id for item in queue for guest_id in item.row_versions]:
+    if ended_ids := [guest_id for item in queue for guest_id in item.placements]:
         guest_ids |= await unverified_exits.list_deferred_guest_ids(change)  # It may confirm them.
     rows, unregistered = await migrations.lock_guests(
         change, guest_ids, {item.sender.incarnation for item in queue}
     )
-    version_rows = await change.connection.fetch(_ROW_VERSIONS_SQL, ended_ids) if ended_ids else []
-    row_versions = {row[0]: row[1] for row in version_rows}
+    placement_rows = await change.connection.fetch(_PLACEMENTS_SQL, ended_ids) if ended_ids else []
+    placements = {row[0]: row[1] for row in placement_rows}
     batch = ReportBatch()
     for item in queue:
         item.is_refused = item.sender.incarnation in unregistered
-        item.is_outdated = not item.row_versions.items() <= row_versions.items()
+        item.is_outdated = not item.placements.items() <= placements.items()
         if not (item.is_refused or item.is_outdated):
             batch.add_report(item.sender.node, item.report)
     await _record_guests(change, batch, {row["locked_id"]: row for row in rows})
