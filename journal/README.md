@@ -168,6 +168,8 @@ the time goes [in version 0.3.0](measurements/time-table-5.md) and [in a region'
 
 - [An independent check of the page path, the ledger, staging and the operator's constraints](measurements/redesign-check.md)
 - [The promises of 0.3.0, and their check](measurements/promise-check.md)
+- [The promises that 0.4.0 adds or changes](measurements/promises-0.4.0.md)
+- [The bugs of 0.3.0, and those found since](measurements/finds-0.4.0.md)
 - [Closing check](measurements/closing-check.md)
 - [The bugs of 0.2.1, checked again after the redesign](measurements/earlier-bugs-check.md)
 - [Fault runs](measurements/fault-runs.md)

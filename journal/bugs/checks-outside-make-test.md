@@ -4,7 +4,7 @@
 
 - It runs 5 of the 18 scenarios in `scenarios/database`; `make chaos` runs all. No more were added, because the machine was too
   loaded to show that another one passes reliably.
-- The QEMU tests run in `make test-qemu`.
+- The QEMU tests run in `make test-qemu`, except the short test of aborted migrations.
 - The tests on real OpenStack run only in `make test-openstack`. Three that `70592f6` deleted remain on the mock only: a failing
   cell, an operator's migration, and a guest that its tenant stopped.
 
