@@ -12,3 +12,6 @@ that has not left that release may still be switched to it.
 **Cost.** None.
 
 **Tests.** `test_node_switch_restores_no_node_after_the_boundary`.
+
+The first fix exempted the releases that a correction has replaced, which need not know its steps either (`selection2/06`). Only the
+target is exempt now: `test_node_switch_restores_no_replaced_release_after_the_boundary`.

@@ -19,3 +19,6 @@ takes the order from the backup, and then from that table.
 **Open.** Steps with a `file` have no row in that table, so a backup from before the correction's `apply` lacks their
 pending list, and the correction skips them (`test_empty_journal_knows_the_pending_file_steps`). A fix needs a field
 in the fleet's header, and so a new header format. That was not attempted.
+
+The first fix took the pending steps from a committed correction's own runs only if it was a patch. Without `cloud_format_version`, a
+completed contract step therefore ran again (`selection2/05`): `test_restore_in_an_unversioned_corrections_contract_repeats_no_step`.

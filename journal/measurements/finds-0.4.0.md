@@ -9,7 +9,7 @@ another model has compared with it, and that a test covers it. Each open bug has
 |---|---|---|
 | `migration` | 01 to 06 | |
 | `outside` | 01 to 03, 08 | |
-| `libvirt` | 01 to 12; 07 except for local disks | 13 |
+| `libvirt` | 01 to 13; 07 except for local disks | |
 | `public` | 01, 02, 04, 05, 08, 16 | 07 |
 | `clients` | 01 to 08, 10, 11, 20 | 09, 12 to 19 |
 | `core` | 02 to 04, 10 to 12 | 01, 05 to 09, 13, 14 |
@@ -39,15 +39,15 @@ another model has compared with it, and that a test covers it. Each open bug has
 | The fixes of migration and the static driver (`guests2`) | 4 | 2 | |
 | The fixes of the rollback's end and of the recovery (`boundary2`) | 9 | 6 | 01, for steps with a `file` |
 | The fixes of the ledger and of sockets (`cloud2`) | 3 | 3 | |
-| The fixes of selection (`selection2`) | @@N@@ | @@M@@ | @@O@@ |
+| The fixes of selection (`selection2`) | 6 | 4 | |
 
-The fixes of the last four rows' finds have had no independent tester, except the first ones of `boundary2`.
+The fixes of the last five rows' finds have had no independent tester, except those of `boundary2`.
 
 ## Leads that nobody has tried
 
 Read or seen once. Those that could lose data or answer wrongly come first.
 
-- Two hosts that both define one stopped guest with autostart can pass the check before their boots together.
+- The static driver's record of crashes, deletions and permitted boots is only in the leader's memory, so a takeover loses it.
 - With libvirt, an `observe` between a killed `start` and its job removes the markers for autostart and checkpoints.
 - A restore between a correction's `commit_contract` and its first contract command could skip that command.
 - `host remove` of the kept last node leaves no old node, while the status still offers the rollback.

@@ -229,3 +229,17 @@ async def test_correction_refuses_the_last_node_of_the_source_release_as_its_can
         with pytest.raises(RefusedError, match="choose another canary"):
             await cloud.apply(FIX, canary_hosts=(last,))
         await hold_upgrade(cloud, FIX, canary_hosts=(min(set(cloud.hosts) - {last}),))
+
+
+@on_virtual_loop
+async def test_node_switch_restores_no_replaced_release_after_the_boundary(monkeypatch):
+    fail_schema_steps(monkeypatch, "2", "migrate")
+    fail_schema_steps(monkeypatch, FIX, "migrate")
+    async with create_cloud() as cloud:
+        change_manifests(cloud, ("2", FIX), rollback_ends_at="role:control")
+        for release in ("2", FIX):
+            await cloud.apply(release, finalize=True)
+            assert not (await cloud.wait_for_state("paused")).can_roll_back
+        assert list_releases(cloud, "control") == [FIX] * 3
+        with pytest.raises(RefusedError, match="cannot be rolled back"):
+            await ManualOperations(cloud.orchestrator).switch_node("control-0", "2", actor=ACTOR)

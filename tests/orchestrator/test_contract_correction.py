@@ -142,6 +142,24 @@ async def test_rollback_after_a_restore_reverses_the_order_of_the_runs():
         assert list_schema_steps(plan) == expected
 
 
+@on_virtual_loop
+async def test_restore_in_an_unversioned_corrections_contract_repeats_no_step(monkeypatch):
+    for release in ("2", FIX):
+        fail_schema_steps(monkeypatch, release, "contract")
+    async with create_cloud() as cloud:
+        await fail_contract(cloud)
+        first, last = cloud.orchestrator.state.operation.list_unfinished_contract_steps()
+        await cloud.apply(FIX, finalize=True)
+        await cloud.wait_until(lambda: cloud.orchestrator.state.operation.pause)
+        change_manifests(cloud, ["2", FIX], cloud_format_version=None)
+        run = SchemaRun(cloud.world.bundles[FIX].digest, last, FIX, "control-0", "id", "failed")
+        await cloud.orchestrator.environment.recorder.record(records.SchemaTableChanged((run,)))
+        await cloud.orchestrator.recovery.publish_runs()
+        await restore_journal(cloud, 0)
+        await cloud.wait_for_state("paused")
+        assert list_schema_steps(cloud.orchestrator.state.operation.plan) == [last], first
+
+
 @mark_known_issue("restore-and-pending-contract-steps")
 @on_virtual_loop
 async def test_empty_journal_knows_the_pending_file_steps(monkeypatch):

@@ -24,8 +24,7 @@ async def require_reversible_switch(
     if operation and not operation.is_rollback and operation.older_release == source:
         obstacle = find_rollback_obstacle(operation, version)
         is_change = set(status.selected.values()) != {release}
-        new_releases = (*operation.plan.replaced_releases, operation.newer_release)
-        if obstacle and is_change and release not in new_releases:
+        if obstacle and is_change and release != operation.newer_release:
             raise RefusedError(
                 f"cannot switch {node.name} to release {release}, since the upgrade to"
                 f" {operation.newer_release} cannot be rolled back: {obstacle}"

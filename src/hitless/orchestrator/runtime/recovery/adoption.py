@@ -152,12 +152,11 @@ class Adoption:
         guarantees = environment.driver.guarantees
         runs = self._finding.fleet.schema_runs
         pending_steps = list_pending_contract_steps(self._state, transition.old.manifest, runs)
-        if (
-            is_committed
-            and not pending_steps
-            and transition.new.manifest.is_patch_of(transition.old.manifest)
-        ):  # The commit has discarded the runs of the old release.
-            pending_steps = list_pending_contract_steps(self._state, transition.new.manifest, runs)
+        new = transition.new.manifest
+        may_correct = new.is_patch_of(transition.old.manifest) or not new.cloud_format_version
+        if is_committed and may_correct and not pending_steps:
+            # The commit has discarded the runs of the old release.
+            pending_steps = list_pending_contract_steps(self._state, new, runs)
         plan = build_plan(
             transition, nodes, policy, guarantees, pending_contract_steps=pending_steps
         )
