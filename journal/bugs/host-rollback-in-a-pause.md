@@ -24,4 +24,4 @@ needs.
 
 **Open.** Seed 115 of `run_campaign` in `tests/orchestrator/test_random_host_rollbacks.py` fails before and after this
 fix. In a full fleet, one restored host stays cordoned after an outage, while a second restore needs its memory. The
-upgrade stays paused with `insufficient_capacity`.
+upgrade stays paused with `insufficient_capacity`. `test_two_restores_in_a_full_fleet_complete_after_an_outage` shows it.

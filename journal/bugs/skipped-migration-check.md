@@ -11,7 +11,8 @@ a postponed reboot has the strategy `switch`. The canaries' soak then ended, and
 **Fix.** `canaries._needs_migration_checks` also counts waiting drains, drains in progress and postponed reboots. Every
 host that awaits its change can be the peer.
 
-**Cost.** Those upgrades take one migration check longer for each canary, an emergency patch too.
+**Cost.** Those upgrades take one migration check longer for each canary. [The choice of peers](migration-check-peers.md) had
+to be corrected afterwards.
 
 **Test.** `test_drains_that_wait_or_are_postponed_need_the_check` in `tests/orchestrator/test_migration_canary.py`.
 

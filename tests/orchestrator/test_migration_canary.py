@@ -15,7 +15,9 @@ from tests.orchestrator.test_canaries import (
     set_loss,
     wait_for_reversal,
 )
+from tests.orchestrator.test_emergency_patch import apply_patch
 from tests.orchestrator.test_host_rollback import request_rollback, wait_for_waiting_hosts
+from tests.orchestrator.test_replacement import FIX, create_cloud
 
 REBOOTING = {"reboot_required_ranges": [[0, 7]]}
 
@@ -164,3 +166,46 @@ async def test_check_of_a_canary_that_is_rolled_back_meanwhile_pauses_nothing(ch
         await request_rollback(cloud, ["host-0"], is_undo=True)
         await cloud.wait_for_state("ready_to_finalize")
         assert [host for host, _ in checks.calls] == ["host-0"] * 2
+
+
+@on_virtual_loop
+async def test_patch_for_a_migration_defect_is_checked_between_patched_hosts(monkeypatch):
+    move_counts = []
+
+    async def check_migration(driver, host, peers):
+        move_counts.append(len(cloud.list_records(records.MigrationStarted)))
+        if {host, *peers} <= set(cloud.list_changed_hosts(FIX)):
+            return []
+        return [Blocker("precondition_failed", f"{host}/guest.migration", "peers fail too")]
+
+    monkeypatch.setattr(SimulatedDriver, "check_migration", check_migration)
+    async with create_cloud([2]) as cloud:
+        await apply_patch(cloud, "2", soak_s=0)
+        await apply_patch(cloud, soak_s=20)
+        await cloud.resume(postpone_reboots=False)
+        await cloud.wait_for_state("ready_to_finalize")
+        assert move_counts[0] == 0
+
+
+@pytest.mark.parametrize("reason", ["precondition_failed", "guest_probe_failed"])
+@on_virtual_loop
+async def test_patch_that_breaks_migrations_drains_no_host(checks, reason):
+    checks.results += [reason] * 100
+    async with create_cloud([2]) as cloud:
+        await apply_patch(cloud, "2", soak_s=0)
+        await apply_patch(cloud, soak_s=20)
+        await cloud.resume(postpone_reboots=False)
+        await asyncio.sleep(300)
+        assert reason in cloud.list_pause_reasons()
+        assert cloud.list_records(records.MigrationStarted) == []
+
+
+@pytest.mark.parametrize("stages", [(), ("name!=host-7",)])
+@on_virtual_loop
+async def test_excluded_host_is_no_peer_beside_selected_or_soaked_hosts(checks, stages):
+    async with Cloud(fleet={"reboot_required_ranges": [[0, 1]]}) as cloud:
+        cloud.world.nodes["host-7"].hardware_class = "other"
+        await cloud.apply(soak_s=20, hosts="name!=host-0", stages=stages)
+        await wait_for_waiting_hosts(cloud, ["host-0"])
+        assert {host for host, _ in checks.calls} == {"host-1", "host-7"}
+        assert all(peers and "host-0" not in peers for _, peers in checks.calls)

@@ -15,6 +15,7 @@ from tests.orchestrator.harness import ACTOR, Cloud
 from tests.orchestrator.test_host_rollback import request_rollback
 from tests.orchestrator.test_replacement import FIX, create_cloud
 from tests.orchestrator.test_returns_under_constraints import cut_off_host
+from tests.support.known_issues import expect_known_issue, mark_known_issue
 
 EVENTS = ("rollback", "rollback", "rollback", "undo", "pause", "resume", "kill", "outage")
 
@@ -119,6 +120,12 @@ async def run_campaign(seed):
 @pytest.mark.parametrize("seed", range(14))
 def test_each_host_ends_on_the_requested_release_and_kernel(seed):
     run_virtual(run_campaign(seed))
+
+
+@mark_known_issue("host-rollback-in-a-pause")
+def test_two_restores_in_a_full_fleet_complete_after_an_outage():
+    with expect_known_issue():
+        run_virtual(run_campaign(115))
 
 
 async def run_patch_campaign(seed):

@@ -8,6 +8,7 @@ from hitless.orchestrator.model import cordons, records
 from hitless.orchestrator.model.policy import Budget
 from tests.orchestrator import test_early_drains, test_replacement
 from tests.orchestrator.harness import ACTOR, Cloud, on_virtual_loop
+from tests.orchestrator.scripted_checks import ScriptedHooks
 from tests.orchestrator.test_budgets import create_cloud
 from tests.orchestrator.test_early_drains import list_acting_hosts, wait_for_canary_soak
 from tests.orchestrator.test_emergency_patch import assert_one_reboot_each
@@ -120,3 +121,18 @@ async def test_a_corrected_release_applies_its_rules_to_an_inherited_host(rule):
         assert "host-0" not in list_acting_hosts(cloud)
         await cloud.wait_for_state("ready_to_finalize", timeout_s=7200)
         assert_one_reboot_each(cloud)
+
+
+@pytest.mark.parametrize("soak_s", [0, 20])
+@on_virtual_loop
+async def test_a_deferred_host_whose_rollback_fails_stops_no_other_host(soak_s):
+    async with create_cloud(6, reboots=False) as cloud:
+        hooks = ScriptedHooks(cloud)
+        await cloud.apply(hosts="name=host-0", soak_s=soak_s)
+        await wait_for_waiting_hosts(cloud, cloud.hosts[1:])
+        hooks.failing_calls |= {("after_host", "host-0", release) for release in ("1", "2")}
+        await request_rollback(cloud, ["host-0"])
+        await cloud.wait_until(lambda: "step_failed" in cloud.list_pause_reasons(), interval_s=1)
+        await get_manual(cloud).defer_host("host-0", deferred=True, actor=ACTOR)
+        await cloud.resume(hosts="")
+        await cloud.wait_until(lambda: cloud.list_changed_hosts() == cloud.hosts[1:], interval_s=1)

@@ -15,6 +15,7 @@ from hitless.orchestrator.model import records
 from hitless.orchestrator.model.drain_protocol import DrainScope
 from hitless.orchestrator.model.plan import NodePlan, PlanStep
 from hitless.orchestrator.model.signals import SignalGate
+from hitless.orchestrator.model.waits import Wait
 from hitless.placement.model import Host
 from hitless.protocol.manifest import Role
 
@@ -291,6 +292,14 @@ class CheckMigration(Action[bool]):
     is_lasting = True
     attempt_index: int
     peers: Collection[str] = dataclasses.field(compare=False)  # Unchanged hosts.
+    waits: Mapping[str, Wait] = dataclasses.field(compare=False)  # Of `peers`.
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckPatchMigration(Action[bool]):
+    """Migrate a probe guest between the changed hosts of the part `subject`. False to repeat it."""
+
+    is_lasting = True
 
 
 @dataclasses.dataclass(frozen=True)

@@ -3,12 +3,16 @@
 import collections
 from collections.abc import Container
 
-from hitless.orchestrator.control.actions import CheckMigration, FindCordonedHosts
+from hitless.orchestrator.control.actions import (
+    CheckMigration,
+    CheckPatchMigration,
+    FindCordonedHosts,
+)
 from hitless.orchestrator.control.builder import DecisionBuilder
 from hitless.orchestrator.control.fleet import Backlog, FleetCache
 from hitless.orchestrator.model.drain_protocol import DRAIN_SCOPES
 from hitless.orchestrator.model.reboot_state import list_unrebooted_nodes
-from hitless.orchestrator.model.soak_state import get_canary_class
+from hitless.orchestrator.model.soak_state import get_canary_class, is_reboot_class
 from hitless.orchestrator.model.state import JournalState, Operation
 
 _RETRY_INTERVAL_S = 1.0
@@ -72,19 +76,38 @@ def _needs_migration_checks(state: JournalState, operation: Operation, backlog: 
         if not (item.has_actions or item.job)
     ):
         return True
-    unrebooted = list_unrebooted_nodes(state, operation) if operation.postpones_reboots else ()
-    return not operation.planned_hosts.isdisjoint(unrebooted)
+    if operation.plan.replaced_releases or not operation.postpones_reboots:
+        return False  # `_require_patch_check` precedes a patch's reboots.
+    return not operation.planned_hosts.isdisjoint(list_unrebooted_nodes(state, operation))
+
+
+def _require_patch_check(builder: DecisionBuilder, backlog: Backlog) -> bool:
+    """Return whether the first drain after a patch in place may start.
+
+    The replaced release may break migrations, so only patched hosts are valid peers.
+    """
+    operation, part, soaks = builder.operation, backlog.part, builder.operation.soaks
+    if not (operation.plan.replaced_releases and backlog.drain_nodes):
+        return True
+    has_rebooted = any(map(is_reboot_class, soaks.soaked_classes.get(part, ())))
+    if has_rebooted or not (uses_canaries(operation, part) and any(soaks.list_changed_nodes(part))):
+        return True
+    has_passed = builder.require(check := CheckPatchMigration(part))
+    if has_passed is False and builder.may_start:
+        builder.repeat(check, _RETRY_INTERVAL_S)
+    return bool(has_passed)
 
 
 def require_migration_checks(builder: DecisionBuilder, backlog: Backlog) -> bool:
     """Return whether a probe guest has migrated to and from each canary, or no drain follows."""
     soaks = builder.operation.soaks
-    hosts = soaks.canaries.get(backlog.part)
-    if not (hosts and _needs_migration_checks(builder.state, builder.operation, backlog)):
+    if not (hosts := soaks.canaries.get(backlog.part)):
+        return _require_patch_check(builder, backlog)
+    if not _needs_migration_checks(builder.state, builder.operation, backlog):
         return True
     peers = collections.ChainMap(backlog.drain_nodes, backlog.queue, backlog.waiting.nodes)
     for host in sorted(hosts):
-        check = CheckMigration(host, soaks.attempt_index, peers)
+        check = CheckMigration(host, soaks.attempt_index, peers, backlog.waiting.waits)
         if host in backlog.reverted or (has_passed := builder.require(check)):
             continue
         if has_passed is False and builder.may_start:
@@ -99,7 +122,11 @@ def awaits_migration_check(fleet: FleetCache, checked: Container[tuple[str, int]
     `checked` has each canary that has passed, with the `attempt_index` of that time.
     """
     state, operation, soaks = fleet.state, fleet.operation, fleet.operation.soaks
-    is_restoring = any(item.harm or item.failure for item in state.maintenances.values())
+    is_restoring = any(
+        item.harm or item.failure
+        for node, item in state.maintenances.items()
+        if not (node in state.deferred_hosts and node in operation.rolled_back_hosts)
+    )
     if soaks.has_harm or is_restoring:  # A restore may have to drain, and no check starts before.
         return False
     for part, backlog in fleet.backlogs.items():

@@ -201,7 +201,8 @@ def revert_regression(builder: DecisionBuilder) -> bool:
     state, soaks = builder.state, builder.operation.soaks
     nodes = [node for node in soaks.list_nodes_to_restore() if node not in state.deferred_hosts]
     restoring = {node for node, item in state.maintenances.items() if item.harm and item.has_slot}
-    is_rolling_back = not builder.operation.rolled_back_hosts.isdisjoint((*nodes, *restoring))
+    awaited = (*nodes, *(restoring - state.deferred_hosts))
+    is_rolling_back = not builder.operation.rolled_back_hosts.isdisjoint(awaited)
     # A restore lifts the halt of every drain, and a halted maintenance would keep its slot.
     if is_rolling_back or (builder.operation.is_halted and (nodes or restoring)):
         _withdraw_unchanged_nodes(builder)

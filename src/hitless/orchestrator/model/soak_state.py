@@ -1,6 +1,7 @@
 """The part of an operation's state that describes its canaries, step soaks and evidence."""
 
 import dataclasses
+from collections.abc import Iterator
 
 from hitless.orchestrator.driver import Blocker
 from hitless.orchestrator.model import records
@@ -11,6 +12,10 @@ from hitless.orchestrator.model.plan import Strategy
 def get_canary_class(hardware_class: str, strategy: Strategy) -> str:
     """A node that is switched in place proves nothing about the platform that the others boot."""
     return f"{hardware_class}\nreboot" if strategy == "reboot" else hardware_class
+
+
+def is_reboot_class(canary_class: str) -> bool:
+    return canary_class.endswith(get_canary_class("", "reboot"))
 
 
 @dataclasses.dataclass
@@ -50,6 +55,11 @@ class SoakState:
 
     def find_restorable_change(self, node: str) -> records.MaintenanceStarted | None:
         return self.changes.get(node) or self.reopened_changes.get(node)
+
+    def list_changed_nodes(self, part: str) -> Iterator[str]:
+        """Yield the nodes that have the target's `part`, also those whose reboot is due."""
+        for changes in (self.changes, self.reopened_changes):
+            yield from (node for node, change in changes.items() if change.role == part)
 
     def add_change(self, start: records.MaintenanceStarted) -> None:
         self.reopened_changes.pop(start.node, None)

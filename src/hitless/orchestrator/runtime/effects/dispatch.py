@@ -130,8 +130,10 @@ class OperationEffects:
                 await soaks.record_wave_baselines(environment, operation)
             case actions.CheckWave():
                 return await self._soak_checks.check_wave()
-            case actions.CheckMigration(host, attempt_index, peers):
-                if not await self._soak_checks.check_migration(host, peers):
+            case actions.CheckPatchMigration(part):
+                return await self._soak_checks.check_patch_migration(part)
+            case actions.CheckMigration(host, attempt_index, peers, waits):
+                if not await self._soak_checks.check_migration(host, peers, waits):
                     return False
                 self._checked_canaries.add((host, attempt_index))
                 environment.recorder.notify_change()

@@ -1,6 +1,7 @@
 """Collects the evidence of a soak from the nodes that the operation has completed."""
 
 import asyncio
+import collections
 import math
 from collections.abc import Callable, Collection, Mapping
 from typing import NoReturn
@@ -13,11 +14,13 @@ from hitless.orchestrator.driver import BlockedError, Blocker
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.parts import list_excluded_components
 from hitless.orchestrator.model.state import Operation
+from hitless.orchestrator.model.waits import Wait
 from hitless.orchestrator.planning.survey import has_selected
 from hitless.orchestrator.runtime import gates
 from hitless.orchestrator.runtime.calls import call_with_retry, flatten_blockers, map_concurrently
 from hitless.orchestrator.runtime.effects.evidence import EvidenceCollector
 from hitless.orchestrator.runtime.environment import Environment
+from hitless.orchestrator.runtime.survey import list_hosts
 from hitless.protocol.installation import is_hitless_release
 
 _GUEST_POLL_INTERVAL_S = 0.5
@@ -25,6 +28,7 @@ _MAX_RECHECK_COUNT = 64
 _MAX_QUICK_RECHECK_COUNT = 16  # Without soaks, the checks compete with the handoffs.
 _CONFIRMATION_DELAY_S = 10.0
 _REASONS_WITHOUT_HARM = ("member_unreachable", "api_unhealthy")
+_EXCLUSION_REASONS = ("not_selected", "rolled_back")
 
 
 async def wait_for_guest(environment: Environment, operation: Operation, timeout_s: float) -> bool:
@@ -102,10 +106,49 @@ class SoakChecks:
         ]
         return await self._check_nodes(step, nodes, {})
 
-    async def check_migration(self, host: str, peers: Collection[str]) -> bool:
+    async def check_patch_migration(self, part: str) -> bool:
+        """Return False if the driver has no result yet. A failure restores no host."""
+        state, hosts = self._environment.recorder.state, await list_hosts(self._environment)
+        changed = set(self._operation.soaks.list_changed_nodes(part))
+        excluded = state.deferred_hosts | self._operation.rolled_back_hosts
+        names = [name for name, item in hosts.items() if not (item.cordons or name in excluded)]
+        patched = sorted(changed.intersection(names))
+        if not patched or len(names) < 2:
+            return True  # No tenant's guest can migrate to a patched host either.
+        pool_sizes = collections.Counter(hosts[name].pool for name in patched)
+        host = max(patched, key=lambda name: pool_sizes[hosts[name].pool])
+        peers = sorted(set(patched if len(patched) > 1 else names) - {host})
+        blockers = await call_with_retry(lambda: self._driver.check_migration(host, peers))
+        if blockers:
+            raise BlockedError(*blockers)
+        return blockers is not None
+
+    async def _select_peers(
+        self, host: str, peers: Collection[str], waits: Mapping[str, Wait]
+    ) -> set[str]:
+        """An operator may have excluded a host for a fault, so soaked hosts take precedence."""
+        soaks = self._operation.soaks
+        unchanged = set(peers) - soaks.changes.keys()
+        excluded = {n for n in unchanged if n in waits and waits[n].reason in _EXCLUSION_REASONS}
+        if not excluded:
+            return unchanged
+        hosts = await list_hosts(self._environment)
+        soaked = set(_list_hosts(self._environment, self._operation)) - {host}
+        soaked.difference_update(*soaks.canaries.values())
+        uncordoned = {name for name, item in hosts.items() if not item.cordons}
+        pool = hosts[host].pool if host in hosts else None
+        for usable in ({name for name in uncordoned if hosts[name].pool == pool}, uncordoned):
+            for names in (unchanged - excluded, soaked, excluded):
+                if names & usable:
+                    return names
+        return unchanged
+
+    async def check_migration(
+        self, host: str, peers: Collection[str], waits: Mapping[str, Wait]
+    ) -> bool:
         """Return False if the driver has no result yet."""
         soaks = self._operation.soaks
-        names = sorted(set(peers) - soaks.changes.keys())
+        names = sorted(await self._select_peers(host, peers, waits))
         names.sort(key=lambda name: soaks.get_class(name) != soaks.get_class(host))
         if not names:
             return True
