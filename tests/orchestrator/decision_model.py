@@ -34,6 +34,7 @@ BUNDLES = create_world().bundles
 MANIFEST = BUNDLES["2"].manifest
 STATUS = types.SimpleNamespace(selected={})
 WINDOW_END = 4e9
+FIRST_CORRECTION_SEED = 60  # From this seed on, the target replaces another release.
 UNREACHABLE = Blocker("member_unreachable", "host-0/hypervisor", "sends no heartbeat")
 NO_CAPACITY = Blocker("insufficient_capacity", "general", "needs one more host")
 LOCKED = Blocker("schema_lock_timeout", "servers", "is locked")
@@ -79,6 +80,7 @@ class Model:
         self.is_unreachable = False
         self.is_activation_harmful = seed % 4 == 2  # Only the first one.
         self.has_signals = seed % 4 == 3
+        self.is_correction = seed >= FIRST_CORRECTION_SEED
         self._policy_fields = {}  # Of every policy.
         if seed % 5 == 1:
             self._policy_fields = {"budgets": (Budget("role=host", max_unavailable=3),)}
@@ -106,6 +108,8 @@ class Model:
         nodes = self._list_remaining(transition.target.manifest.release)
         policy = replace(policy, **self._policy_fields)
         plan = build_plan(transition, nodes, policy, Guarantees(rollback_after_activation=True))
+        if self.is_correction and direction == "upgrade":
+            plan = replace(plan, replaced_releases=("1.9",))
         self.submit(records.OperationStarted(plan, WINDOW_END), ACTOR)
 
     def run_round(self):
@@ -278,7 +282,7 @@ class Model:
                 return tuple(name for name in self.nodes if self.generator.random() < 0.5)
             case actions.FindCordonedHosts():
                 return frozenset(["host-0"])
-            case actions.WaitForGuest() | actions.CheckMigration():
+            case actions.WaitForGuest() | actions.CheckMigration() | actions.CheckPatchMigration():
                 return self.generator.random() < 0.5
             case actions.SelectDrain() if self._draw_fault(weight=10):
                 return actions.DrainChoice(blockers=(NO_CAPACITY,))

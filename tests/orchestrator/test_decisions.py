@@ -13,9 +13,14 @@ from hitless.orchestrator.control import actions
 from hitless.orchestrator.control.decide import decide
 from hitless.orchestrator.model import records
 from hitless.orchestrator.model.policy import Policy
-from tests.orchestrator.decision_model import Model, create_nodes, draw_policy
+from tests.orchestrator.decision_model import (
+    FIRST_CORRECTION_SEED,
+    Model,
+    create_nodes,
+    draw_policy,
+)
 
-SEEDS = range(60)
+SEEDS = range(64)
 # What may start while the operation is blocked: observations, and work that has begun already.
 ALLOWED_WHILE_BLOCKED = (
     actions.CheckHealth,
@@ -46,6 +51,8 @@ def run_model(seed, check_decision):
     """Disturb an upgrade, and require that it ends once the faults do."""
     generator = random.Random(seed)
     strategies = generator.choice((["switch"], ["reboot"], ["switch", "partial_drain", "reboot"]))
+    if seed >= FIRST_CORRECTION_SEED:
+        strategies = ["partial_drain"]  # Drains then follow a canary that has not rebooted.
     model = Model(create_nodes(18, strategies, generator), seed, check_decision)
     model.start_operation("upgrade", draw_policy(generator))
     changed_count = generator.randrange(20)  # Otherwise few disturbances would reach the hosts.
