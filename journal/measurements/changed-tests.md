@@ -222,3 +222,16 @@ No seed or workload of a fault test changed, and no test is retried or skipped.
 | `test_random_failures.py` | An undo was tried up to 40 times. | It is sent once, when its host is up. |
 | `test_response_quota.py` | No test ran the changelog's SQL after an old dump. | This one does. |
 | `test_control_does_not_share_a_stall_of_250_ms_in_a_handoff` | Its scans of `/proc` could miss the handoff. It also took a finding that named the guest as a prober for the guest's own. | The stops begin before the upgrade, and it matches the finding's subject. |
+
+# Tests that changed with the fixes of 0.4.0
+
+**Found by** models that wrote none of the changes, and read them.
+
+| Change | Verdict |
+|---|---|
+| Handoff attempts, release 6, the tests from 0.3.0, the rollback's end, the static driver's guests, ECN and urgent bytes | As strict as before. The ECN test, which was an expected failure, covers only release 6. |
+| The checks in the table above | Stricter |
+| Two tests of the lab's lookahead turn the early probes off | Slightly narrower. A third covers those probes. |
+| Two new tests of what a migration delivers, and the ECN test, have pause limits of 30 s | Less strict in time. They assert no pause. |
+| Two exceptions in `test_random_restores.py` | Weaker, and removed again. One had excused a bug. |
+| The adapted scripts of `libvirt/08` and `core/11` | The first allows 400 s in place of 85. The second can pass without a halted drain, which its unit test covers. |

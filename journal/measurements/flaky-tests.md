@@ -156,3 +156,22 @@ on 32, 5.4 and 36 ms. Busy loops at `SCHED_IDLE`, to keep the CPUs from halting,
 
 These labs now always run one at a time, on 8 CPUs. No limit, workload or seed has changed. It costs about 12 minutes. The product
 still misses its limit where CPUs are withheld for that long ([limits on busy CPUs](../bugs/limits-on-busy-cpus.md)).
+
+## Saturated runs before 0.4.0
+
+Other labs and tests were the load, on 32 CPUs.
+
+| Run | Load average | Untimed tests | Untimed labs |
+|---|---|---|---|
+| 1 | 60 to 116 | 3 of 4,070 failed. They still used release 5 for copies ahead, and failed at any load. | 108 passed |
+| 2 | 158 in the mean | 4,180 passed | 4 of 107 failed |
+| 3 | 30 to 82 | 4,257 passed | 107 passed |
+
+In run 2, PostgreSQL restarted in `test_guide`, two cases of `test_control_reboots.py` found no blocker after `apply` had returned for a
+pause, and a guest got no reply on a UDP flow after its drain. The labs' logs were gone. Starved heartbeats, a pause that ended by itself
+and the flow's timeout of 30 s would explain them, but that is unproven. All passed at lower loads, the reboots also on 4 CPUs for three labs.
+The timed tests beside run 2 had 17 failures, most on the switchover's 350 ms.
+
+`test_distant_clients_open_short_connections[0.3-100]` saw a reset once, beside two starting labs, and not in 40 repetitions. Every download
+was complete. **The cause is unknown.** The test forgets a connection when its port is used again, so the answer to a late duplicate may
+have counted for the next connection. It is unchanged.
