@@ -14,3 +14,6 @@ still exits. After any restore, a rollback's `verify` waits 15 s for the members
 **Cost.** A fenced agent keeps sending heartbeats. Agents of 0.3.0 do not return by themselves; the operator restarts them.
 
 **Tests.** `test_member_fenced_by_a_restored_floor_returns_after_a_rollback`, `test_repeated_rollback_waits_for_members_of_the_other_release`.
+
+The check of the members first ran in a rollback of hitless itself too, whose members come from no registry, and paused it.
+`test_restore_adopts_the_self_upgrade` showed that.

@@ -28,6 +28,7 @@ from hitless.orchestrator.runtime.survey import (
     survey_nodes,
 )
 from hitless.placement.model import Host
+from hitless.protocol.installation import is_hitless_release
 
 _Blockers = dict[str, tuple[Blocker, ...]]
 _REGISTRATION_TIMEOUT_S = 15.0  # For a member to register again, and its old entry to be retired.
@@ -54,6 +55,8 @@ class FleetReporter:
     async def require_current_members(self, report: FleetReport) -> None:
         """A restored registry may list a switched node's members with the other release."""
         release, loop = self._transition.target.manifest.release, asyncio.get_running_loop()
+        if is_hitless_release(release):  # Its daemons are in no registry.
+            return
         nodes = report.survey.statuses.keys() - report.remaining.keys()
         deadline = loop.time() + _REGISTRATION_TIMEOUT_S
         while blockers := [
